@@ -139,7 +139,7 @@ Some decisions have been [superseded](#superseded-decisions).
 
 Each entry says who found the bug, how it showed, its cause, the fix with its cost, and the test.
 [deletion-evidence](deletion-evidence.md) lists the places that delete data, [test-changes](test-changes.md) has the review of changed tests, and
-[fix-costs](fix-costs.md) the measured costs. [thread-sanitizer](thread-sanitizer.md) says what ran under that tool. `journal/reproducers` in the repository has the testers' reports and scripts.
+[fix-costs](fix-costs.md) the measured costs. [thread-sanitizer](thread-sanitizer.md) says what ran under that tool. [reviews](reviews/README.md) has the testers' reports.
 
 Open:
 

@@ -78,7 +78,7 @@ The other new tests without an `assert` fail through an exception or a timeout.
 ## Later changes
 
 A second independent reviewer, a model, read the changes up to `6450133`. It found no weaker assertion and three narrower set-ups; see
-`reproducers/trashes/FINDS.md`. Others read these later changes:
+[trashes](reviews/trashes.md). Others read these later changes:
 
 | Change | Reason | Verdict |
 | --- | --- | --- |

@@ -7,4 +7,4 @@ The checkpoint takes 8.2 to 8.3 s with both. No promise is broken.
 
 **Cause.** Inferred from the code, not bisected: since 43ef7e9 each READ waits for a READCLOCKS round trip, which passes the queues in front of the peer and of the data server itself.
 
-**Test.** None, because it is a timing. Run `reproducers/clocks/io_latency.py saturated`.
+**Test.** None, because it is a timing. It was measured with `io_latency.py saturated` of [clocks](../reviews/clocks.md).

@@ -1,6 +1,6 @@
 # `df` showed the space of a drain's queued copies as available
 
-**Found by** an independent tester, a model: find 6 in its report (`reproducers/capacities/FINDS.md`). During a slow drain, `df` showed 80 MiB, and a file got `ENOSPC` at 40.
+**Found by** an independent tester, a model: find 6 in its report ([capacities](../reviews/capacities.md)). During a slow drain, `df` showed 80 MiB, and a file got `ENOSPC` at 40.
 
 **Cause.** Since commit 67852da, grants leave `copy_bytes` free, but `stat_file_system` did not subtract them.
 

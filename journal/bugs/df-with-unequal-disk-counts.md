@@ -6,4 +6,4 @@
 - **Since** [a grant waits for a running copy](no-space-during-replacement.md) (92c9c7e), 361 to 369 MiB fit in 11 runs. So that was the cause of most of the gap. The margin is small, and the test's mark is no longer strict.
 - **Test.** `test_available_space_with_one_mirror_fits`.
 - **Also,** with two mirrors on five servers with disks of 96, 64 and 64 MiB, it shows 330 MiB, and 301 MiB fit (4 of 4 runs). The cause is unknown.
-  See `test_available_space_fits[20]` in `reproducers/volumes/scenarios.py`.
+  See `test_available_space_fits[20]` in `scenarios.py` of [volumes](../reviews/volumes.md).

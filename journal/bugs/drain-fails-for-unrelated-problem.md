@@ -1,6 +1,6 @@
 # `drain --wait` failed for a problem that did not block the drain
 
-**Found by** an independent tester, a model, with `reproducers/procedures/drain_fails_for_unrelated_problem.py`. The drain only waited for `move_delay`, but the
+**Found by** an independent tester, a model, with `drain_fails_for_unrelated_problem.py` of [procedures](../reviews/procedures.md). The drain only waited for `move_delay`, but the
 command failed after 5 s with "one of its disks has failed".
 
 **Cause.** The command took any `problem` of the server for an obstacle, so also "it is full" or "a client cannot reach it".

@@ -1,6 +1,6 @@
 # `drain --wait` and `rebalance --wait` waited for a server in maintenance without a reason
 
-**Found by** an independent tester, a model, with `reproducers/procedures/drain_waits_silently_for_target.py`. The target of a running copy was stopped for maintenance.
+**Found by** an independent tester, a model, with `drain_waits_silently_for_target.py` of [procedures](../reviews/procedures.md). The target of a running copy was stopped for maintenance.
 
 **Cause.** The [first fix](drain-waits-for-maintenance.md) named the server only if no replica of the stripe was syncing, and the stopped target's was.
 A rebalance had no way to report an obstacle.

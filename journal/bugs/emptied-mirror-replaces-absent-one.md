@@ -24,7 +24,7 @@ The retained replicas are now [merged, and count as degraded until then](old-dis
 `EmptyMirrorDoesNotSupersedeAnAbsentOne` and `IntactMirrorSufficesIfTheOtherNeverReturns` in `tests/simulation/scenarios/mirror_restart_test.cpp`.
 `ReplacesDeadTargetAndNeverRetiresLastInSyncReplica` expected the removal of the absent mirror beside an open writer. It now expects it after the writer has gone.
 
-**Regression**, found by an independent tester, a model (`refill_mirror` in `reproducers/handovers/scenarios.py`). The condition tested
+**Regression**, found by an independent tester, a model (`refill_mirror` in `scenarios.py` of [handovers](../reviews/handovers.md)). The condition tested
 "not in sync now", so a refilled mirror counted as empty again after a pause. If its peer had died, it stayed syncing with every batch, and
 `close` gave `ETIMEDOUT`. `ReplicaTracker` now records each replica that comes into sync on such an incarnation, until the file has no writers.
 A new term forgot that record, with the same result. It now treats a server that started in an earlier term like an old disk: the mirror needs

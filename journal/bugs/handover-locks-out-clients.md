@@ -1,6 +1,6 @@
 # A handover for one client locked out all others
 
-**Found by** an independent tester, a model (`hand_over_to_unreachable_standby` in `reproducers/outages/scenarios.py`). Between two jobs, a standby that only
+**Found by** an independent tester, a model (`hand_over_to_unreachable_standby` in `scenarios.py` of [outages](../reviews/outages.md)). Between two jobs, a standby that only
 one client reached took over. Each new client then got `ETIMEDOUT`.
 
 **Cause.** A regression of [the handover for clients](isolated-metadata-server.md): the lease of the client that had caused it prevented every further offer.

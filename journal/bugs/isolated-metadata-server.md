@@ -1,6 +1,6 @@
 # A metadata server that reached only etcd stayed active
 
-**Found by** an independent tester, a model (`reproducers/histories/isolated_metadata_server_stays_active.py`). The active server lost the network
+**Found by** an independent tester, a model (`isolated_metadata_server_stays_active.py` of [histories](../reviews/histories.md)). The active server lost the network
 of the data servers and clients. Neither healthy standby took over, and `close` gave `ETIMEDOUT` after 120 s.
 
 **Cause.** Only a failed append ended a term. A server that still reached a few data servers, such as the one on its own machine, stayed active too.

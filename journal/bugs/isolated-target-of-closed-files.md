@@ -1,6 +1,6 @@
 # The repair of a closed file never left a target that could not reach its source
 
-**Found by** an independent tester, a model (`reproducers/histories/isolated_target_blocks_repair_of_closed_files.py`). A new server reached the
+**Found by** an independent tester, a model (`isolated_target_blocks_repair_of_closed_files.py` of [histories](../reviews/histories.md)). A new server reached the
 metadata server but no data server, and another server died. Stripes still had one copy after 150 s, although four healthy servers remained.
 
 **Cause.** `CopyStallDetector` checked only files with a writer. Drains and rebalances of closed files had the same gap.
@@ -14,6 +14,6 @@ each target in turn. The log and `status` name the target.
 
 **Test.** `test_repair_of_closed_files_leaves_an_isolated_target`.
 
-**Regression**, found by an independent tester, a model (`rebalance_to_isolated_target` in `reproducers/handovers/scenarios.py`). A stalled
+**Regression**, found by an independent tester, a model (`rebalance_to_isolated_target` in `scenarios.py` of [handovers](../reviews/handovers.md)). A stalled
 rebalance move took any other target and was planned again, so replicas moved between balanced servers without end. Such a move is now
 [cancelled](stalled-rebalance-blocks-drain.md). Test: `test_rebalance_to_an_isolated_target_leaves_balanced_servers_unchanged`.

@@ -14,7 +14,7 @@ is that of a killed client.
 **A check before each call** (6321760, 903bc1f). A connect, read or write made a trial mapping of its buffers and a margin
 of 16 MiB, and returned `ENOMEM` if that failed. To protect the margin, the connect started the resolver threads, and each
 thread mapped its malloc arena at its start. Another independent tester, a model, found two regressions (finds 1 and 2 of
-`reproducers/exits/FINDS.md`):
+[exits](../reviews/exits.md)):
 
 1. Small transfers got `ENOMEM` with 200 to 900 MiB free before the connect. glibc maps a 64 MiB arena for each thread
    while one fits, so the remainder was often less than the 48 MiB that a read required.

@@ -1,6 +1,6 @@
 # A merge from an unreachable mirror blocked commits
 
-**Found by** an independent tester, a model (`merge_unreachable_mirror` in `reproducers/outages/scenarios.py`). Both mirrors of a written stripe
+**Found by** an independent tester, a model (`merge_unreachable_mirror` in `scenarios.py` of [outages](../reviews/outages.md)). Both mirrors of a written stripe
 stopped. One restarted and got a new peer, and the other then returned with a closed port. `close` gave `ETIMEDOUT`, and the uncommitted writes were lost.
 
 **Cause.** A regression of [the merge](old-disk-of-last-mirror.md), which leaves the returned replica as the only one in sync. That replica has only shown

@@ -1,6 +1,6 @@
 # A rebalance succeeded while its new server was down and empty
 
-**Found by** an independent tester, a model, with `reproducers/procedures/rebalance_ends_at_target_restart.py`. The new server was down for 45 s.
+**Found by** an independent tester, a model, with `rebalance_ends_at_target_restart.py` of [procedures](../reviews/procedures.md). The new server was down for 45 s.
 `rebalance --wait` exited with 0, and the usage stayed at 64, 64, 64, 64 and 0 MiB.
 
 **Cause.** A plan covers only servers that are up, and an empty plan ended the rebalance. The same held for a full server that was down.

@@ -12,5 +12,5 @@
 - **Remaining.** The rename stays refused if appends land at other offsets. A client whose layout was revoked sends no abort, so only its own repeat counts: an earlier
   server would take a MARKINCOMPLETE with a new field for a report of no loss. Expected to fail: `test_another_client_may_repeat_the_writes_of_an_evicted_one`.
   A complete rewrite or `leasefs accept-loss` ends that.
-- **Draft.** `drafts/describe-loss.patch` adds a method for those ranges, which earlier servers refuse. It has never run, and lacks two imports and the fields `described_layout_ids` and
+- **Draft.** `071fcf7:journal/drafts/describe-loss.patch` adds a method for those ranges, which earlier servers refuse. It has never run, and lacks two imports and the fields `described_layout_ids` and
   `described_ranges` in `state.proto`. The server must ignore the ranges if a later writer is open or has written them: the evicted client may have written after it.

@@ -1,6 +1,6 @@
 # The room for a replacement was too small
 
-**Found by** independent testers, both models: find 1 in the report on spares (`reproducers/spares/FINDS.md`), and finds 3 and 4 in that on capacities (`reproducers/capacities/FINDS.md`).
+**Found by** independent testers, both models: find 1 in the report on spares ([spares](../reviews/spares.md)), and finds 3 and 4 in that on capacities ([capacities](../reviews/capacities.md)).
 
 A file has uncommitted writes, other files fill the cluster, and one of its servers fails. No server can take the replica. Unless that server returns or space
 is freed within `operation_timeout`, `close` gives `ETIMEDOUT` and the writes are lost.

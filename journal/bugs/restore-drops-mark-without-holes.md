@@ -19,7 +19,7 @@ store no record of an open or a close. The file has its last committed state. A 
 [loss status](restore-marks-intact-file.md) at the first writable open and the last close, and passed the test. It was not adopted: it adds two records
 to each written stripe for every reopen, still misses files without data, and has run only part of the tests.
 
-A second attempt, `drafts/restore-open-writers.patch`, puts an open and a close record on one stripe. It passes the test, the metadata unit tests and 200
+A second attempt, `071fcf7:journal/drafts/restore-open-writers.patch`, puts an open and a close record on one stripe. It passes the test, the metadata unit tests and 200
 simulator seeds, but was withdrawn. The records take stripe versions, so a write to one stripe also changes another, and a late replica of that one can no longer
 be adopted: `test_replicas_that_appear_after_a_change[other_stripe]` fails. A flag outside the stripe versions would avoid that, but needs its own delivery and copying.
 

@@ -10,4 +10,4 @@ unknown to the metadata, may still bring the data of a file that was undeleted.
 
 **Cost.** One command for each entry.
 
-**Test.** `journal/reproducers/procedures/restore_steps_omit_trash.py` follows the new step. No program has changed.
+**Test.** None. `restore_steps_omit_trash.py` of [procedures](../reviews/procedures.md) followed the new step. No program has changed.

@@ -1,6 +1,6 @@
 # Replacement room on each disk refused writes and drains
 
-**Found by** an independent tester, a model: finds 1, 2, 5 and 7 in its report (`reproducers/capacities/FINDS.md`). All were regressions from commit 7b74e4d.
+**Found by** an independent tester, a model: finds 1, 2, 5 and 7 in its report ([capacities](../reviews/capacities.md)). All were regressions from commit 7b74e4d.
 
 | Symptom | Test in `tests/cluster/test_disk_capacities.py` |
 | --- | --- |

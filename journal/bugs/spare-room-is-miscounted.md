@@ -1,6 +1,6 @@
 # Spares kept too much room
 
-**Found by** an independent tester, a model: find 2 in its report (`reproducers/spares/FINDS.md`). The test of its find 1, which was [fixed later](replacement-room-is-too-small.md), showed the last row.
+**Found by** an independent tester, a model: find 2 in its report ([spares](../reviews/spares.md)). The test of its find 1, which was [fixed later](replacement-room-is-too-small.md), showed the last row.
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |

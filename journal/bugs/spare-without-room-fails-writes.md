@@ -1,6 +1,6 @@
 # A spare without room failed writes that had room
 
-**Found by** an independent tester, a model: finds 4 and 5 and a part of find 2 in its report (`reproducers/spares/FINDS.md`). They were regressions
+**Found by** an independent tester, a model: finds 4 and 5 and a part of find 2 in its report ([spares](../reviews/spares.md)). They were regressions
 of [the spares](one-stripe-file-has-no-replacement.md).
 
 | `ENOSPC` for | Cause | Fix in `SpareSelector` |

@@ -1,6 +1,6 @@
 # `status` counted a restarted server as a mirror of batches that it had lost
 
-**Found by** an independent tester, a model, with `reproducers/procedures/status_misses_batches_of_wide_files.py`. Disks were removed in turn, each at
+**Found by** an independent tester, a model, with `status_misses_batches_of_wide_files.py` of [procedures](../reviews/procedures.md). Disks were removed in turn, each at
 `degraded_stripe_count` 0, under four open files of 4,096 stripes. `close` then failed with `EIO`.
 
 **Cause.** The listing of a restarted server marks its replicas of written files as syncing, but only up to `kMaxResyncCost`. The others stayed in sync.
