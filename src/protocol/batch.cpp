@@ -24,7 +24,26 @@ uint32_t compute_descriptor_checksum(const pb::Batch& batch) {
   checksum = extend_checksum(batch.stamp_deltas(), checksum);
   checksum = extend_checksum(batch.blocks().original_sizes(), checksum);
   checksum = extend_checksum(batch.blocks().stored_sizes(), checksum);
+  if (batch.has_lost_writes()) {
+    const pb::LostWrites& lost = batch.lost_writes();
+    checksum = extend_checksum(std::array{lost.loss_id()}, checksum);
+    checksum = extend_checksum(lost.offset_deltas(), checksum);
+    checksum = extend_checksum(lost.lengths(), checksum);
+    checksum = extend_checksum(lost.stamp_deltas(), checksum);
+  }
   return extend_checksum(batch.chunk_checksums(), checksum);
+}
+
+Status check_loss_batch(const pb::Batch& batch, size_t payload_size) {
+  ASSIGN_OR_RETURN(const auto writes, decode_lost_writes(batch.lost_writes()));
+  if (!writes.empty() && writes.size() <= kMaxExtentCount && batch.lengths().empty() &&
+      !batch.has_blocks() && payload_size == kLossBatchPayload.size() &&
+      batch.chunk_checksums_size() == 1) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "malformed batch: {} lost writes (limit {}), extent_count={}, payload_size={}",
+                    writes.size(), kMaxExtentCount, batch.lengths_size(), payload_size);
 }
 
 }  // namespace
@@ -49,9 +68,20 @@ pb::Batch encode_batch(BatchId id, std::span<const Extent> extents,
   return batch;
 }
 
+pb::Batch encode_loss_batch(BatchId id, const pb::LostWrites& lost_writes) {
+  pb::Batch batch = encode_batch(id, {}, std::array{compute_crc32c(kLossBatchPayload)});
+  *batch.mutable_lost_writes() = lost_writes;
+  batch.set_descriptor_checksum(compute_descriptor_checksum(batch));
+  return batch;
+}
+
 Result<std::vector<Extent>> decode_batch(const pb::Batch& batch, size_t payload_size) {
   if (batch.descriptor_checksum() != compute_descriptor_checksum(batch)) {
     return make_error(ErrorCode::kCorrupt, "batch descriptor checksum mismatch");
+  }
+  if (batch.has_lost_writes()) {
+    RETURN_IF_ERROR(check_loss_batch(batch, payload_size));
+    return std::vector<Extent>();
   }
   const int extent_count = batch.lengths_size();
   if (extent_count == 0 || extent_count > static_cast<int>(kMaxExtentCount) ||

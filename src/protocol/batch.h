@@ -8,6 +8,7 @@
 #include "protocol/compression/block_table.h"
 #include "protocol/data.pb.h"
 #include "protocol/limits.h"
+#include "protocol/lost_write_list.h"
 
 namespace leasefs {
 
@@ -31,6 +32,9 @@ struct Extent {
 
 pb::Batch encode_batch(BatchId id, std::span<const Extent> extents,
                        std::span<const uint32_t> chunk_checksums, const BlockTable& blocks = {});
+// Describes a batch that records `lost_writes`. Its payload is kLossBatchPayload.
+inline constexpr std::string_view kLossBatchPayload = "L";
+pb::Batch encode_loss_batch(BatchId id, const pb::LostWrites& lost_writes);
 
 // Checks the descriptor's checksum (kCorrupt), and its limits and that it describes `payload_size`
 // stored bytes (kInvalidArgument). Does not check the payload.

@@ -143,7 +143,8 @@ CopySource::Outcome<pb::ListBatches> CopySource::handle_list_batches(
     entry.set_sequence(batch->id.sequence);
     entry.set_payload_size(batch->payload->get_original_size());
     entry.set_stored_size(batch->payload->size);
-    entry.set_extent_count(batch->extents.size());
+    entry.set_extent_count(batch->lost_writes ? batch->lost_writes->lengths_size()
+                                              : batch->extents.size());
   }
   co_return reply;
 }

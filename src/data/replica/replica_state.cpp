@@ -41,14 +41,23 @@ std::shared_ptr<StoredPayload> make_stored_payload(const pb::Batch& message, Log
       BlockTable::decode(message.blocks(), size).value(), std::move(location.segment));
 }
 
+BatchPointer StoredBatch::create(const pb::Batch& message, std::vector<Extent> extents,
+                                 PayloadPointer payload) {
+  return std::make_shared<StoredBatch>(
+      get_batch_id(message), std::move(extents), std::move(payload),
+      message.has_lost_writes() ? std::make_shared<pb::LostWrites>(message.lost_writes())
+                                : nullptr);
+}
+
 Result<BatchPointer> StoredBatch::decode(const pb::Batch& message, LogLocation location,
                                          uint32_t size) {
   ASSIGN_OR_RETURN(std::vector<Extent> extents, decode_batch(message, size));
-  return std::make_shared<StoredBatch>(get_batch_id(message), std::move(extents),
-                                       make_stored_payload(message, std::move(location), size));
+  return create(message, std::move(extents),
+                make_stored_payload(message, std::move(location), size));
 }
 
 pb::Batch StoredBatch::encode() const {
+  if (lost_writes) return encode_loss_batch(id, *lost_writes);
   return encode_batch(id, extents, payload->chunk_checksums, payload->blocks);
 }
 
@@ -112,6 +121,7 @@ bool ReplicaState::apply_record(const StripeRecord& record, std::vector<IndexCha
     summary_.loss_status = record.batch_count;
   } else {
     changes.emplace_back(Truncation{record.first_operand});
+    if (record.first_operand == 0) summary_.lost_extents = nullptr;
     if (record.second_operand == 0) {
       summary_.growth_size = record.first_operand;
       summary_.growth_generation = record.batch_count;
@@ -138,8 +148,22 @@ bool ReplicaState::commit_batches(const StripeRecord& record, std::vector<IndexC
     }
     changes.emplace_back(next->second);
   }
+  for (const IndexChange& change : std::span(changes).subspan(initial_count)) {
+    if (const auto& lost = std::get<BatchPointer>(change)->lost_writes) add_lost_writes(*lost);
+  }
   finish_transaction(id.layout_id, id.transaction);
   return true;
+}
+
+void ReplicaState::add_lost_writes(const pb::LostWrites& message) {
+  std::shared_ptr<LostExtents>& extents = summary_.lost_extents;
+  if (extents && message.loss_id() < extents->get_loss_id()) return;
+  if (!extents || message.loss_id() > extents->get_loss_id()) {
+    extents = std::make_shared<LostExtents>(message.loss_id());
+  } else if (extents.use_count() > 1) {
+    extents = std::make_shared<LostExtents>(*extents);
+  }
+  extents->add_writes(decode_lost_writes(message).value());
 }
 
 void ReplicaState::abort_layouts(LayoutId first, LayoutId last) {

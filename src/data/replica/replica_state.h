@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "data/index/extent_index.h"
+#include "data/index/lost_extents.h"
 #include "protocol/batch.h"
 #include "protocol/stripe_record.h"
 
@@ -20,7 +21,12 @@ struct StoredBatch {
   BatchId id;
   std::vector<Extent> extents;
   PayloadPointer payload;
+  std::shared_ptr<const pb::LostWrites> lost_writes;  // Null unless the message has them.
 
+  // `message` must be valid, and `extents` decoded from it.
+  static std::shared_ptr<const StoredBatch> create(const pb::Batch& message,
+                                                   std::vector<Extent> extents,
+                                                   PayloadPointer payload);
   // Checks `message` as decode_batch() does.
   static Result<std::shared_ptr<const StoredBatch>> decode(const pb::Batch& message,
                                                            LogLocation location, uint32_t size);
@@ -66,6 +72,9 @@ struct RecordSummary {
   // The last committed transaction of each layout.
   absl::btree_map<LayoutId, uint64_t> finished_transactions;
   absl::btree_map<LayoutId, LayoutId> aborted_ranges;  // First to last id; disjoint.
+  // Of the file's latest loss, or null. Copies of the summary share it until one of them changes
+  // it.
+  std::shared_ptr<LostExtents> lost_extents;
 
   // Returns kAborted for an aborted layout.
   [[nodiscard]] uint64_t get_finished_transaction(LayoutId layout_id) const;
@@ -92,6 +101,7 @@ class ReplicaState {
 
  private:
   bool commit_batches(const StripeRecord& record, std::vector<IndexChange>& changes);
+  void add_lost_writes(const pb::LostWrites& message);
   void abort_layouts(LayoutId first, LayoutId last);
   void finish_transaction(LayoutId layout_id, uint64_t transaction);
 

@@ -96,7 +96,7 @@ Future<Status> ReplicaStore::append_batch(pb::Batch batch, std::vector<Extent> e
   Future<Status> future = promises.emplace_back(storage_.get_runtime()).get_future();
   if (promises.size() > 1) return future;
   auto location = make_stored_payload(batch, {}, payload.size());
-  auto stored = std::make_shared<StoredBatch>(get_batch_id(batch), std::move(extents), location);
+  const BatchPointer stored = StoredBatch::create(batch, std::move(extents), location);
   pb::LogEntry entry;
   *entry.mutable_batch() = std::move(batch);
   ++entry_count_;

@@ -235,6 +235,7 @@ pb::RecordSummary encode_summary(const RecordSummary& summary) {
   message.set_numbered_mode(summary.numbered_mode);
   message.set_used_stripe_count(summary.used_stripe_count);
   if (summary.owner) message.set_owner(*summary.owner);
+  if (summary.lost_extents) *message.mutable_lost_writes() = summary.lost_extents->encode();
   for (const auto& [layout_id, transaction] : summary.finished_transactions) {
     message.add_layout_ids(layout_id);
     message.add_finished_transactions(transaction);
@@ -271,6 +272,12 @@ Result<RecordSummary> decode_summary(const pb::RecordSummary& message) {
   }
   for (int i = 0; i < message.first_aborted_ids_size(); ++i) {
     summary.aborted_ranges[message.first_aborted_ids(i)] = message.last_aborted_ids(i);
+  }
+  if (message.has_lost_writes()) {
+    const auto writes = decode_lost_writes(message.lost_writes());
+    if (!writes) return make_error(ErrorCode::kCorrupt, "{}", writes.error().message);
+    summary.lost_extents = std::make_shared<LostExtents>(message.lost_writes().loss_id());
+    summary.lost_extents->add_writes(*writes);
   }
   return summary;
 }

@@ -50,6 +50,20 @@ class RangeChecker {
   bool covers_whole_file_;
 };
 
+// A lost write may span several stripes.
+Status check_lost_writes(const pb::Ticket& ticket, const pb::LostWrites& message) {
+  ASSIGN_OR_RETURN(const auto writes, decode_lost_writes(message));
+  LostWrite hull;
+  for (const LostWrite& write : writes) hull.include_write(write);
+  if (hull.stamp <= ticket.expiry() + kMaxStampAfterExpiry.count() &&
+      SegmentSet::decode_segments(ticket.segments()).covers(hull.range, pb::IOMODE_WRITE)) {
+    return {};
+  }
+  return make_error(ErrorCode::kBadTicket,
+                    "the ticket does not permit lost writes to bytes {} to {} with stamp {}",
+                    hull.range.offset, hull.range.end, hull.stamp);
+}
+
 Result<std::vector<Extent>> check_write(const pb::Ticket& ticket,
                                         const rpc::Call<pb::Write>& call) {
   const pb::Batch& batch = call.request.batch();
@@ -65,6 +79,7 @@ Result<std::vector<Extent>> check_write(const pb::Ticket& ticket,
   if (batch.transaction() == 0) {
     return make_error(ErrorCode::kInvalidArgument, "a batch has transaction 0; expected 1 or more");
   }
+  if (batch.has_lost_writes()) RETURN_IF_ERROR(check_lost_writes(ticket, batch.lost_writes()));
   const RangeChecker checker(ticket, call.request.stripe(), pb::IOMODE_WRITE);
   for (const Extent& extent : extents) {
     RETURN_IF_ERROR(checker.check_range(extent.offset, extent.length));

@@ -6,6 +6,7 @@
 #include "data/service/expiry_verifier.h"
 #include "data/service/key_policy_store.h"
 #include "data/service/notice_relay.h"
+#include "data/service/rewrite_service.h"
 #include "data/service/space_monitor.h"
 
 namespace leasefs::data {
@@ -80,6 +81,7 @@ class ControlLoop {
   KeyPolicyStore key_policies_{server_, router_, disks_};
   ServerListStore server_lists_{server_.runtime, router_, disks_};
   rpc::Dispatcher dispatcher_;
+  RewriteService rewrite_service_{router_, dispatcher_};
   std::optional<rpc::MetadataLink> link_;
   TaskScope scope_;
 };

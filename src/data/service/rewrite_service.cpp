@@ -1,0 +1,61 @@
+#include "data/service/rewrite_service.h"
+
+#include <algorithm>
+
+namespace leasefs::data {
+namespace {
+
+constexpr Duration kRewriteVersionTimeout = 1s;
+
+}  // namespace
+
+bool is_stripe_rewritten(const ExtentIndex& index, const pb::CheckRewrite::Request& request) {
+  const uint64_t unit = request.stripe_unit();
+  uint64_t offset = request.stripe() * unit;
+  for (auto extent = index.begin(); offset < request.end_offset(); ++extent) {
+    if (extent == ExtentIndex::end() || extent->offset != offset ||
+        extent->layout_id < request.first_layout_id() ||
+        std::ranges::binary_search(request.excluded_layout_ids(), extent->layout_id)) {
+      return false;
+    }
+    offset = extent->get_range().end;
+    if (offset % unit == 0) offset += (request.stripe_count() - 1) * unit;
+  }
+  return true;
+}
+
+RewriteService::RewriteService(DiskRouter& router, rpc::Dispatcher& dispatcher) : router_(router) {
+  dispatcher.add_handler(rpc::Role::kServer, this, &RewriteService::handle_check_rewrite);
+}
+
+Task<Result<rpc::Response<pb::CheckRewrite>>> RewriteService::handle_check_rewrite(
+    rpc::Call<pb::CheckRewrite> call) {
+  const pb::CheckRewrite::Request& request = call.request;
+  if (request.stripe_unit() == 0 || request.stripe() >= request.stripe_count()) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "invalid stripe {} of {}, with stripe_unit {}", request.stripe(),
+                         request.stripe_count(), request.stripe_unit());
+  }
+  CO_RETURN_IF_ERROR(router_.check_started());
+  const RoutedReplica target = router_.find_replica({request.file_id(), request.stripe()});
+  StorePointer store;
+  if (target.replica) {
+    CO_RETURN_IF_ERROR(target.disk->check_responsive());
+    CO_ASSIGN_OR_RETURN(store, co_await target.replica->wait_for_version(request.min_version(),
+                                                                         kRewriteVersionTimeout));
+  }
+  if (!store || store->get_version() < request.min_version()) {
+    co_return make_error(ErrorCode::kNotReady, "stripe {} of file {} lacks version {}",
+                         request.stripe(), request.file_id(), request.min_version());
+  }
+  const ReplicaStore::View view = co_await store->get_view();
+  const auto reply = std::make_shared<pb::CheckRewrite::Reply>();
+  Callback check = [reply, request, index = view.index] {
+    reply->set_is_rewritten(is_stripe_rewritten(*index, request));
+  };
+  co_await target.disk->get_storage().process_extents(view.index->get_extent_count(),
+                                                      std::move(check));
+  co_return *reply;
+}
+
+}  // namespace leasefs::data

@@ -1,0 +1,24 @@
+// Tells the metadata server whether a stripe has been rewritten since a loss.
+#pragma once
+
+#include "data/service/disk_router.h"
+#include "protocol/losses.pb.h"
+#include "rpc/channel.h"
+
+namespace leasefs::data {
+
+// Answers pb::CheckRewrite for the visible extents in `index`.
+bool is_stripe_rewritten(const ExtentIndex& index, const pb::CheckRewrite::Request& request);
+
+class RewriteService {
+ public:
+  RewriteService(DiskRouter& router, rpc::Dispatcher& dispatcher);
+
+ private:
+  Task<Result<rpc::Response<pb::CheckRewrite>>> handle_check_rewrite(
+      rpc::Call<pb::CheckRewrite> call);
+
+  DiskRouter& router_;
+};
+
+}  // namespace leasefs::data
