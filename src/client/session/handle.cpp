@@ -74,6 +74,7 @@ Handle::~Handle() {
 }
 
 void Handle::handle_layout_change() {
+  if (!layout_.get_status()) size_pinner_.record_layout_end();
   writer_.handle_layout_change();
   retire_if_finished();
 }
@@ -278,6 +279,7 @@ Task<> Handle::complete_recall(LayoutRelease release) {
 }
 
 Task<Status> Handle::release_rights(LayoutRelease release) {
+  co_await size_pinner_.prepare_release(release);
   layout_.begin_release(release);
   if (release.includes_only_writer) writer_.require_clock_verification();
   if (!release.range.is_empty()) {

@@ -4,6 +4,7 @@
 #include "client/read/hole_finder.h"
 #include "client/read/own_writes.h"
 #include "client/read/read_ahead.h"
+#include "client/session/size_pinner.h"
 #include "client/write/writer.h"
 
 namespace leasefs::client {
@@ -62,6 +63,7 @@ class Handle : public std::enable_shared_from_this<Handle> {
 
   Layout& get_layout() { return layout_; }
   Writer& get_writer() { return writer_; }
+  SizePinner& get_size_pinner() { return size_pinner_; }
   [[nodiscard]] const std::shared_ptr<SharedFile>& get_file() const { return file_; }
   [[nodiscard]] bool is_writable() const { return is_writable_; }
   // True if the handle's File is to report at its close that the ended layout has lost nothing.
@@ -110,6 +112,7 @@ class Handle : public std::enable_shared_from_this<Handle> {
   OwnWrites own_writes_;
   ReadAhead read_ahead_;
   HoleFinder hole_finder_{layout_};
+  SizePinner size_pinner_{layout_, [this] { return file_->get_size(); }};
   TaskScope recall_scope_;
 };
 

@@ -191,13 +191,19 @@ class OpenFile final : public File {
                       get_file_id());
   }
 
-  Task<Status> truncate(uint64_t size, bool grow_only) override {
+  Task<Result<std::shared_ptr<const SizePin>>> pin_size(SizePin::RecallHandler on_recall) override {
+    CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
+    co_return co_await run_on_handle<Result<std::shared_ptr<const SizePin>>>(
+        [&](Handle& handle) { return handle.get_size_pinner().pin_size(on_recall); });
+  }
+
+  Task<Status> truncate(uint64_t size, bool grow_only, const pb::RequestContext* context) override {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
     if (size > kMaxFileSize) {
       co_return make_error(ErrorCode::kFileTooLarge, "size {} exceeds {}", size, kMaxFileSize);
     }
     pb::SetAttributes::Request request;
-    *request.mutable_context() = reopen_request_.context();
+    *request.mutable_context() = context != nullptr ? *context : reopen_request_.context();
     request.mutable_location()->set_base_id(get_file_id());
     request.set_size(size);
     request.set_grow_only(grow_only);

@@ -52,6 +52,21 @@ struct ReservedStamps {
   bool depends_on_clock = false;
 };
 
+// Keeps other handles from raising the size of a file, by a write or a resize.
+struct SizePin {
+  // Runs before another handle gets to do so, and must return within `timeout`.
+  using RecallHandler = std::function<Task<>(Duration timeout)>;
+  enum class State {
+    kHeld,
+    kRecalled,  // Still in effect, until its RecallHandler returns.
+    kReleased,
+    kLost,  // Its layout has ended, possibly some time ago. File::sync() detects that.
+  };
+
+  uint64_t size = 0;  // Of the file when it was pinned.
+  State state = State::kHeld;
+};
+
 enum class SeekTarget { kData, kHole };
 
 // One open handle, with its own layout and write transaction. Calls may overlap. Once writes are
@@ -101,8 +116,13 @@ class File {
   virtual Status take_write_loss() = 0;
   // Records that the caller may hold unsaved changes of the file outside the Session.
   virtual void record_mapping() = 0;
-  // With `grow_only`, never lowers the size.
-  virtual Task<Status> truncate(uint64_t size, bool grow_only) = 0;
+  // Returns this handle's pin, which is new unless it has one at or below the size. Needs write
+  // access, and waits for at most one lease.
+  virtual Task<Result<std::shared_ptr<const SizePin>>> pin_size(
+      SizePin::RecallHandler on_recall) = 0;
+  // With `grow_only`, never lowers the size. `context` replaces that of the open.
+  virtual Task<Status> truncate(uint64_t size, bool grow_only,
+                                const pb::RequestContext* context = nullptr) = 0;
   // Commits and closes. The handle is closed even if the result is an error.
   virtual Task<Status> close() = 0;
   // As close(), for a program that was killed: the handle counts in lost_transaction_count.

@@ -1,0 +1,72 @@
+#include "client/session/size_pinner.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace leasefs::client {
+namespace {
+
+constexpr Duration kGrantUseDelay = 100us;
+
+}  // namespace
+
+bool SizePinner::has_rights() const {
+  return layout_.get_status() &&
+         (layout_.is_only_writer() ||
+          layout_.permits({get_size_(), kMaxFileSize}, pb::IOMODE_EXCLUSIVE));
+}
+
+Task<> SizePinner::request_rights() {
+  Backoff backoff = layout_.create_backoff();
+  const ByteRange range{std::min(get_size_(), kMaxFileSize - 1), kMaxFileSize};
+  request_status_ = co_await layout_.request_segment(range, range, pb::IOMODE_EXCLUSIVE, backoff,
+                                                     /*accepts_only_writer=*/true);
+  request_ended_.notify_all();
+}
+
+Task<Result<std::shared_ptr<const SizePin>>> SizePinner::pin_size(
+    SizePin::RecallHandler on_recall) {
+  Runtime& runtime = layout_.get_runtime();
+  const LocalTime deadline = runtime.get_time() + layout_.get_lease()->get_duration();
+  ++waiter_count_;
+  const absl::Cleanup on_exit = [this] { --waiter_count_; };
+  while (true) {
+    if (pin_ && pin_->state == SizePin::State::kRecalled) {
+      std::ignore = co_await recall_mutex_.acquire();
+      continue;
+    }
+    if (has_rights()) break;
+    CO_RETURN_IF_ERROR(layout_.get_status());
+    // In its own task, because the request outlasts the deadline.
+    if (request_scope_.get_task_count() == 0) request_scope_.spawn(request_rights());
+    if (request_scope_.get_task_count() > 0 &&
+        !co_await request_ended_.wait(deadline - runtime.get_time())) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "no exclusive layout for the end of file {} within one lease",
+                           layout_.get_file_id());
+    }
+    CO_RETURN_IF_ERROR(request_status_);
+  }
+  on_recall_ = std::move(on_recall);
+  if (pin_ && pin_->size <= get_size_()) co_return pin_;
+  if (pin_) pin_->state = SizePin::State::kReleased;
+  pin_ = std::make_shared<SizePin>(SizePin{.size = get_size_()});
+  co_return pin_;
+}
+
+Task<> SizePinner::prepare_release(LayoutRelease release) {
+  // A grant that was recalled at once is used once, so that competing clients make progress.
+  if (waiter_count_ > 0) co_await sleep_for(layout_.get_runtime(), kGrantUseDelay);
+  if (!pin_ || (!release.includes_only_writer && release.range.end <= pin_->size)) co_return;
+  const auto permit = co_await recall_mutex_.acquire();
+  if (!pin_) co_return;
+  pin_->state = SizePin::State::kRecalled;
+  // The rest of the recall's deadline of one lease is for the commit.
+  co_await on_recall_(layout_.get_lease()->get_duration() / 4);
+  if (pin_) std::exchange(pin_, nullptr)->state = SizePin::State::kReleased;
+}
+
+void SizePinner::record_layout_end() {
+  if (pin_) std::exchange(pin_, nullptr)->state = SizePin::State::kLost;
+}
+
+}  // namespace leasefs::client
