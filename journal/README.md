@@ -39,6 +39,8 @@ Some decisions have been [superseded](#superseded-decisions).
 | [small-operations](small-operations.md) | Nothing; appends do not wait for more records | Only removals would have gained |
 | [fixed-cost](fixed-cost.md) | Queues per I/O thread; the only-writer recall skips the journal | 4,000 clients open, write and close in 0.53 s, from 0.84 |
 | [replica-index](replica-index.md) | Counts of stripes per set of in-sync servers, in the replicated state | `status` is exact; with the cached scan, two disk replacements lost 3,873 of 50,000 files |
+| [etcd-bugs](etcd-bugs.md) | Refuse releases that lose data, and avoid the triggers of the other bugs | Debian's 3.4.23 stays usable |
+| [etcd-leader-disk](etcd-leader-disk.md) | Compare the members' syncs while appends are slow, and move the leadership | One slow disk no longer sets the pace of every open and commit |
 | [metadata-size](metadata-size.md) | A size limit from an estimate in the state; snapshots in a forked child | A full etcd recovers by itself; a worst create latency of 0.61 s up to a million files |
 | [user-keys](user-keys.md) | The metadata server looks up groups, and a path from an inode id needs a proof of access | The holder of a per-user key can neither claim a group nor skip a search permission |
 | [key-policies](key-policies.md) | Keys have serial numbers, and the metadata server holds a policy for each | One key is revoked or squashed on a running cluster |
@@ -145,7 +147,7 @@ Open:
 
 - [The aborts of several clients share the limit of 128 ranges (open)](bugs/aborts-share-range-limit.md)
 - [Clock queries nearly triple the latency of small reads during a checkpoint (open)](bugs/clock-query-read-latency.md)
-- [A cold start can hang if one etcd member has data from before a restore (open)](bugs/cold-start-with-foreign-member.md)
+- [A cold start hung if one etcd member had data from before a restore](bugs/cold-start-with-foreign-member.md)
 - [A count record on a late replica still marks a changed or open file (open)](bugs/count-record-still-marks-file.md)
 - [A deposed metadata server's stopped clock validates expired tickets (open)](bugs/deposed-clock-source.md)
 - [`df` shows half as much again as fits with one mirror and unequal disk counts (open)](bugs/df-with-unequal-disk-counts.md)

@@ -20,7 +20,7 @@ class MetadataServerCommand {
     ASSIGN_OR_RETURN(etcd::TlsCredentials credentials, etcd::issue_credentials(process->get_key()));
     etcd::EtcdClient client(process->get_runtime(), metadata_.etcd_endpoints, credentials);
     etcd::Store store(client);
-    store.start_quota_monitor();
+    store.start_monitors();
     options.ticket_key = process->get_ticket_key();
     options.look_up_groups = system::look_up_groups;
     options.journal.start_capture =

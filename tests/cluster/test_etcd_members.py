@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import signal
 import socket
 import subprocess
 import time
@@ -44,6 +45,11 @@ def wait_until_started(cluster: Cluster, *nodes: str) -> None:
     for node in nodes:
         wait_until(lambda: Path(f"/proc/{cluster.get_pid(node)}/comm").read_text() == "etcd\n",
                    f"{node} has finished its start")
+
+
+def is_listening_for_clients(cluster: Cluster, node: str) -> bool:
+    with socket.socket() as connection:
+        return connection.connect_ex(get_client_address(cluster, node)) == 0
 
 
 def assert_no_quorum(cluster: Cluster) -> None:
@@ -147,9 +153,21 @@ def test_one_failed_trial_run_does_not_cost_an_intact_directory(cluster, work_di
     assert get_member_header(cluster, "etcd0")["member_id"] == member_id
 
 
-@pytest.mark.parametrize("arrival", ["beside_quorum", "in_cold_start"])
-def test_member_from_before_a_restore_rejoins_and_keeps_its_data(
-        cluster, work_directory, request, arrival):
+@pytest.mark.parametrize("version", ["3.3.25", "3.4.20", "3.5.0", "3.5.2", "3.5.5"])
+def test_release_with_a_corruption_bug_is_refused(cluster, work_directory, version):
+    program = work_directory / "old-etcd"
+    program.write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
+    program.chmod(0o755)
+    cluster.kill_nodes("etcd0")
+    result = cluster.run_command("etcd", "run", "--program", program, "--config",
+                                 cluster.directory / "etcd0/config.toml", check=False)
+    assert result.returncode != 0
+    assert f"is etcd {version}, which can" in result.stderr
+
+
+@pytest.mark.parametrize("arrival", ["beside_quorum", "in_cold_start", "running_in_cold_start",
+                                     "stalled_in_cold_start"])
+def test_member_from_before_a_restore_rejoins_and_keeps_its_data(cluster, work_directory, arrival):
     files = ExpectedFiles(cluster).write_files(count=1)
     for _ in range(2):  # Raises the Raft term of the old log.
         cluster.kill_nodes(*cluster.list_nodes())
@@ -158,6 +176,7 @@ def test_member_from_before_a_restore_rejoins_and_keeps_its_data(
     arguments = "--config", cluster.directory / "mds0/config.toml", work_directory / "backup"
     cluster.run_command("metadata", "backup", *arguments)
     cluster.kill_nodes(*cluster.list_nodes())
+    old_log_size = len(cluster.read_log("etcd2"))
     for node in ("etcd0", "etcd1"):
         cluster.wipe_disk(node)
         initialize_member(cluster, node)
@@ -166,18 +185,26 @@ def test_member_from_before_a_restore_rejoins_and_keeps_its_data(
     cluster.start_nodes([*cluster.list_nodes("mds"), *cluster.list_nodes("ds")])
     files.write_range("/after_restore", 0, 100)
 
-    if arrival == "in_cold_start":
+    if arrival != "beside_quorum":
         cluster.kill_nodes(*cluster.list_nodes())
-        try:
-            cluster.start_all_nodes()
-        except AssertionError as error:
-            # Only this hang is expected; see journal/bugs/cold-start-with-foreign-member.md.
-            logs = cluster.read_log("etcd0") + cluster.read_log("etcd1")
-            if (re.search(r"etcd\d is still starting", str(error))
-                    and "cluster ID mismatch" in logs and "cannot start yet: etcd at" in logs):
-                request.node.add_marker(pytest.mark.xfail(
-                    strict=False, reason="a member of the old cluster counts towards the quorum"))
-            raise
+    if arrival in ("running_in_cold_start", "stalled_in_cold_start"):
+        cluster.start_node("etcd2")
+        wait_until(lambda: "cannot start yet" in cluster.read_log("etcd2")[old_log_size:],
+                   "etcd2 waits for the others")
+    if arrival == "running_in_cold_start":
+        assert initialize_member(cluster, "etcd2").returncode == 0
+        wait_until_started(cluster, "etcd2")
+        cluster.start_nodes(["etcd0", "etcd1"])
+        wait_until_started(cluster, "etcd0", "etcd1")
+        cluster.kill_nodes("etcd2")
+    if arrival == "stalled_in_cold_start":
+        os.kill(cluster.get_pid("etcd2"), signal.SIGSTOP)
+        starts = [cluster.start_command("cluster", "start", "--dir", cluster.directory, node)
+                  for node in ("etcd0", "etcd1")]
+        wait_until(lambda: any(is_listening_for_clients(cluster, node) for node in ("etcd0", "etcd1")),
+                   "a member has taken the stalled one for a running one")
+        os.kill(cluster.get_pid("etcd2"), signal.SIGCONT)
+        assert [start.wait() for start in starts] == [0, 0]
     verify_with_all_nodes(cluster, files)
     assert list(cluster.get_disk_path("etcd2").glob("member.cluster-*/wal/*.wal"))
     cluster.kill_nodes("etcd0")

@@ -14,6 +14,7 @@
 #include "etcd/member/database_check.h"
 #include "etcd/member/member_directory.h"
 #include "etcd/member/start_order.h"
+#include "etcd/member/version.h"
 #include "etcd/member/wal.h"
 #include "etcd/store/transaction.h"
 #include "system/files.h"
@@ -46,16 +47,9 @@ bool is_peer_url_live(const std::string& url) {
 
 // Returns the flag that lets a peer connect from an address that its certificate does not list.
 // etcd 3.6 has renamed it, and 3.7 rejects the old name.
-Result<std::string> select_peer_address_flag(const std::string& program) {
-  static const std::regex kPattern(R"(etcd Version: (\d{1,4})\.(\d{1,4}))");
-  ASSIGN_OR_RETURN(const std::string output, system::read_command_output({program, "--version"}));
-  std::smatch match;
-  if (!std::regex_search(output, match, kPattern)) {
-    return make_error(ErrorCode::kInvalidArgument, "`{} --version` prints no etcd version",
-                      program);
-  }
-  const bool has_old_name = std::pair(std::stoi(match[1]), std::stoi(match[2])) < std::pair(3, 6);
-  return fmt::format("--{}peer-skip-client-san-verification", has_old_name ? "experimental-" : "");
+std::string select_peer_address_flag(const Version& version) {
+  return fmt::format("--{}peer-skip-client-san-verification",
+                     version < Version{3, 6, 0} ? "experimental-" : "");
 }
 
 // Brings the directory to a state in which the member may vote.
@@ -216,7 +210,7 @@ class MemberStarter {
       *state.mutable_position() = log_.position;
       state.set_cluster_id(log_.cluster_id);
     }
-    StartOrder order(options_);
+    StartOrder order(options_, own_client_.get_credentials());
     RETURN_IF_ERROR(order.publish_state(get_listen_address(self_.peer_port), state));
     const LocalTime start_time = runtime_.get_time();
     for (std::string reported_reason;;) {
@@ -389,6 +383,7 @@ Status run_member(const MemberOptions& options) {
     return make_error(ErrorCode::kInvalidArgument, "name \"{}\" is not among the etcd members",
                       options.name);
   }
+  ASSIGN_OR_RETURN(const Version version, read_supported_version(options.program));
   RETURN_IF_ERROR(system::create_private_directory(options.directory));
   ASSIGN_OR_RETURN(system::FileLock lock, lock_directory(options.directory));
   RETURN_IF_ERROR(remove_stored_exemption(options.directory));
@@ -396,10 +391,9 @@ Status run_member(const MemberOptions& options) {
   RETURN_IF_ERROR(save_credentials(credentials, options.directory / "tls"));
   setenv("NO_PROXY", "*", 1);  // Raft traffic must not follow HTTPS_PROXY.
 
-  ASSIGN_OR_RETURN(const std::string peer_address_flag, select_peer_address_flag(options.program));
   std::vector<std::string> command;
   {
-    MemberStarter starter(options, *self, credentials, peer_address_flag);
+    MemberStarter starter(options, *self, credentials, select_peer_address_flag(version));
     RETURN_IF_ERROR(starter.prepare_directory());
     command = starter.build_command();
   }

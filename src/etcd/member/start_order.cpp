@@ -3,6 +3,8 @@
 #include <asio/connect.hpp>
 #include <asio/ip/tcp.hpp>
 
+#include "etcd/store/http_queries.h"
+
 namespace leasefs::etcd {
 namespace {
 
@@ -44,8 +46,10 @@ bool accepts_connections(const MemberAddress& member) {
   return is_connected;
 }
 
-StartOrder::StartOrder(const MemberOptions& options)
-    : options_(options), network_(rpc::create_tcp_network(runtime_, options.server_key)) {
+StartOrder::StartOrder(const MemberOptions& options, const TlsCredentials& credentials)
+    : options_(options),
+      credentials_(credentials),
+      network_(rpc::create_tcp_network(runtime_, options.server_key)) {
   dispatcher_.add_handler(rpc::Role::kServer, this, &StartOrder::serve_position);
 }
 
@@ -105,6 +109,11 @@ StartOrder::PollResult StartOrder::poll_members() {
       poll.waiting_names.push_back(member.name);
     } else if (accepts_connections(member)) {
       poll.running_names.push_back(member.name);
+      const Result<uint64_t> cluster_id = query_cluster_id(member.get_peer_address(), credentials_);
+      runtime_.run_locked([&] {
+        MemberState& state = states_[member.name];
+        state.set_cluster_id(cluster_id.value_or(state.cluster_id()));
+      });
     } else {
       poll.absence = make_error(ErrorCode::kNotReady,
                                 "there is no quorum, and {} may have entries that the others lack; "
@@ -136,24 +145,36 @@ uint64_t StartOrder::find_majority_value(uint64_t (MemberState::*get_value)() co
   return 0;
 }
 
+// A member whose cluster id is unknown may belong to any cluster.
+bool StartOrder::has_running_majority(const PollResult& poll) const {
+  return std::ranges::any_of(poll.running_names, [&](const std::string& name) {
+    return is_majority(std::ranges::count_if(poll.running_names, [&](const std::string& other) {
+      return !are_different_clusters(states_.at(name).cluster_id(), states_.at(other).cluster_id());
+    }));
+  });
+}
+
 Result<StartOrder::Step> StartOrder::choose_step(const PollResult& poll) {
   const MemberState& own_state = states_[options_.name];
   if (own_state.is_new()) {
     cluster_token_ = find_majority_value(&MemberState::cluster_token);
     if (cluster_token_ != 0) return Step::kCreateCluster;
   }
-  if (is_majority(poll.running_names.size())) return Step::kUseQuorum;
+  if (has_running_majority(poll)) return Step::kUseQuorum;
   if (own_state.is_new()) return tl::unexpected(accept_cluster_token(poll));
   if (!own_state.has_position()) {
     return make_error(ErrorCode::kNotReady,
                       "its directory is empty, damaged or a copy, and the others have no quorum; "
                       "start them (only a new cluster needs `leasefs etcd init`)");
   }
-  if (are_different_clusters(own_state.cluster_id(),
-                             find_majority_value(&MemberState::cluster_id))) {
+  const bool has_other_cluster = std::ranges::any_of(states_, [&](const auto& entry) {
+    return are_different_clusters(entry.second.cluster_id(), own_state.cluster_id());
+  });
+  if (has_other_cluster &&
+      find_majority_value(&MemberState::cluster_id) != own_state.cluster_id()) {
     return make_error(ErrorCode::kNotReady,
-                      "its directory belongs to another etcd cluster, and the others have no "
-                      "quorum yet");
+                      "the members' directories belong to different etcd clusters, and no majority "
+                      "is known to be in its own");
   }
   RETURN_IF_ERROR(poll.absence);
   for (const std::string& name : poll.waiting_names) {

@@ -5,6 +5,7 @@
 
 #include "etcd/member/member.h"
 #include "etcd/member/start_order.pb.h"
+#include "etcd/store/certificates.h"
 #include "rpc/server.h"
 #include "rpc/tcp_network.h"
 
@@ -21,7 +22,7 @@ class StartOrder {
   enum class Step { kStart, kUseQuorum, kCreateCluster };
   using MemberState = pb::GetLogPosition::Reply;
 
-  explicit StartOrder(const MemberOptions& options);
+  StartOrder(const MemberOptions& options, const TlsCredentials& credentials);
   ~StartOrder();
 
   // Answers the other members on `listen_address` until this object is destroyed.
@@ -29,8 +30,9 @@ class StartOrder {
   // Publishes that the empty directory has been initialized.
   void declare_new();
   // Returns kCreateCluster if this member is new and a majority has accepted one cluster token.
-  // Otherwise returns kUseQuorum if a majority runs without this member, and kStart if every other
-  // one runs or publishes an earlier position. Fails with kNotReady and the reason in other cases.
+  // Otherwise returns kUseQuorum if a majority runs in one cluster without this member, and kStart
+  // if every other one runs, publishes an earlier position, or belongs to another cluster than the
+  // majority. Fails with kNotReady and the reason in other cases.
   Result<Step> find_next_step();
   // Valid after kCreateCluster.
   [[nodiscard]] uint64_t get_cluster_token() const { return cluster_token_; }
@@ -48,10 +50,12 @@ class StartOrder {
   PollResult poll_members();
   [[nodiscard]] bool is_majority(size_t member_count) const;
   [[nodiscard]] uint64_t find_majority_value(uint64_t (MemberState::*get_value)() const) const;
+  [[nodiscard]] bool has_running_majority(const PollResult& poll) const;
   Result<Step> choose_step(const PollResult& poll);
   Error accept_cluster_token(const PollResult& poll);
 
   const MemberOptions& options_;
+  const TlsCredentials& credentials_;
   // The latest state of each member by name, this one included. Accessed in `runtime_`.
   std::map<std::string, MemberState> states_;
   uint64_t cluster_token_ = 0;

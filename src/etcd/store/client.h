@@ -25,6 +25,8 @@ inline constexpr const char* kMethodPath<api::Compact> = "/etcdserverpb.KV/Compa
 template <>
 inline constexpr const char* kMethodPath<api::GetStatus> = "/etcdserverpb.Maintenance/Status";
 template <>
+inline constexpr const char* kMethodPath<api::MoveLeader> = "/etcdserverpb.Maintenance/MoveLeader";
+template <>
 inline constexpr const char* kMethodPath<api::ListMembers> = "/etcdserverpb.Cluster/MemberList";
 template <>
 inline constexpr const char* kMethodPath<api::AddMember> = "/etcdserverpb.Cluster/MemberAdd";

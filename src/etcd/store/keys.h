@@ -6,6 +6,7 @@
 //   leasefs/chunk/INDEX/NUMBER    one chunk of the snapshot at INDEX
 //   leasefs/upload                a random id of the only save that may write chunks, or empty
 //   leasefs-restore/id            the random id of a restored journal; absent for id 0
+//   leasefs-spare/NUMBER          empty; see spare_keys.h
 #pragma once
 
 #include <absl/strings/numbers.h>
@@ -36,6 +37,10 @@ inline std::string get_entry_key(uint64_t index) {
 inline std::string get_chunk_key(uint64_t snapshot_index, uint64_t chunk_number) {
   return fmt::format("leasefs/chunk/{}/{}", format_number(snapshot_index),
                      format_number(chunk_number));
+}
+
+inline std::string get_spare_key(uint64_t number) {
+  return "leasefs-spare/" + format_number(number);
 }
 
 // An empty `pair` gives 0.

@@ -4,8 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include "common/background.h"
+#include "etcd/store/http_queries.h"
 #include "etcd/store/keys.h"
-#include "etcd/store/quota_query.h"
+#include "etcd/store/spare_keys.h"
 #include "etcd/store/transaction.h"
 #include "etcd/store/trimming.h"
 
@@ -32,9 +33,11 @@ Task<> QuotaMonitor::run() {
   Runtime& runtime = client_.get_runtime();
   LocalTime next_cleanup_time;
   LocalTime next_log_time;
+  bool has_spare_keys = false;
   while (true) {
     co_await poll_members();
     Status status;
+    has_spare_keys = !has_space_alarm() && (has_spare_keys || co_await create_spare_keys(client_));
     if (has_space_alarm()) {
       const bool should_log = runtime.get_time() >= next_log_time;
       if (should_log) {
@@ -130,6 +133,7 @@ Task<Status> QuotaMonitor::erase_unneeded_keys() {
                                                           get_chunk_key(UINT64_MAX, 0))}};
     status = (co_await run_transaction(client_, erase)).map([](const auto& /*outcome*/) {});
   }
+  if (status && has_space_alarm()) status = co_await erase_spare_key(client_);
   // It fails if there is no new revision.
   std::ignore = co_await compact_revisions(client_);
   co_return status;
@@ -172,6 +176,11 @@ Task<Status> QuotaMonitor::defragment_members() {
       member.forced_defragment_time = start_time + kForcedDefragmentDelay;
     const bool is_forced = is_full(member) && start_time >= *member.forced_defragment_time;
     if (!is_forced && free_bytes < usage_.capacity_bytes / kMinFreeDivisor / 2) continue;
+    // Before 3.4.38, 3.5.23 and 3.6.5, a snapshot from the leader corrupts a database that is being
+    // defragmented. A member that answers a linearizable read has caught up, and needs none.
+    api::GetRange::Request read;
+    read.set_key(kHeadKey);
+    if (!co_await client_.call_member<api::GetRange>(index, read, kStatusTimeout)) continue;
     CO_RETURN_IF_ERROR(
         co_await client_.call_member<api::Defragment>(index, {}, kDefragmentTimeout));
     // A member serves nothing meanwhile, and an operator may need it to delete keys.

@@ -71,7 +71,8 @@ Future<T> Store::start_task(Task<T> task) {
 
 Future<Result<bool>> Store::append_entry(uint64_t index, std::string entry) {
   LEASEFS_CHECK(index > 0 && entry.size() <= kMaxEntrySize);
-  return start_task(append_at_head(client_, journal_id_, index, std::move(entry)));
+  return start_task(leader_monitor_.measure_append(
+      append_at_head(client_, journal_id_, index, std::move(entry))));
 }
 
 Future<Result<std::vector<std::string>>> Store::read_entries(uint64_t first_index, Duration wait) {
@@ -133,8 +134,11 @@ Task<Status> Store::erase_all() {
   co_return make_error(ErrorCode::kRetryLater, "a concurrent write prevented erasing the journal");
 }
 
-void Store::start_quota_monitor() {
-  runtime_.run_locked([this] { scope_.spawn(quota_monitor_.run()); });
+void Store::start_monitors() {
+  runtime_.run_locked([this] {
+    scope_.spawn(quota_monitor_.run());
+    scope_.spawn(leader_monitor_.run());
+  });
 }
 
 Task<Result<std::vector<std::string>>> Store::poll_entries(uint64_t first_index, Duration wait) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "etcd/store/client.h"
+#include "etcd/store/leader_monitor.h"
 #include "etcd/store/quota_monitor.h"
 #include "journal/store.h"
 
@@ -25,9 +26,9 @@ class Store final : public journal::Store {
     return quota_monitor_.get_usage();
   }
 
-  // From now on, get_usage() is current, and etcd's space alarm is cleared when it occurs. Call it
-  // outside the runtime's callbacks.
-  void start_quota_monitor();
+  // From now on, get_usage() is current, etcd's space alarm is cleared when it occurs, and a leader
+  // with a slow disk is replaced. Call it outside the runtime's callbacks.
+  void start_monitors();
 
   // Returns 0 for an empty journal. Asks every member, because a damaged one may apply no appends.
   Task<Result<uint64_t>> read_last_index();
@@ -46,6 +47,7 @@ class Store final : public journal::Store {
   uint64_t page_entry_count_ = 1;
   LocalTime next_poll_time_;
   QuotaMonitor quota_monitor_{client_};
+  LeaderMonitor leader_monitor_{client_};
   TaskScope scope_;
 };
 

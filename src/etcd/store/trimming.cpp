@@ -76,7 +76,7 @@ Task<Status> compact_revisions(EtcdClient& client) {
   read.set_key(kHeadKey);
   CO_ASSIGN_OR_RETURN(const auto reply, co_await client.call<api::GetRange>(read));
   api::Compact::Request request;
-  request.set_revision(reply.header().revision());
+  request.set_revision(reply.header().revision() - 1);
   CO_RETURN_IF_ERROR(co_await client.call<api::Compact>(request));
   co_return {};
 }

@@ -16,7 +16,8 @@ Task<Status> erase_chunks(EtcdClient& client, uint64_t first_index, uint64_t end
                           api::Comparison condition);
 
 // Deleted keys and old revisions count towards etcd's quota until they are compacted. Compaction
-// goes on in the background.
+// goes on in the background. It excludes the latest revision: before 3.4.32 and 3.5.14, a member
+// that crashes while it compacts that one can restart with a lower revision than the others.
 Task<Status> compact_revisions(EtcdClient& client);
 
 // Sleeps for as long as the request that was sent at `start_time` has taken.
