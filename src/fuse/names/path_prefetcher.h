@@ -41,7 +41,7 @@ class PathPrefetcher {
   std::shared_ptr<PrefetchedPath> take_path(pid_t thread_id) {
     return paths_.take_value(thread_id).value_or(nullptr);
   }
-  // For a GETATTR that the preceding lookup answers.
+  // For a GETATTR that the preceding lookup answers, and for the GETXATTR of an ACL.
   void keep_path(const Request& request);
   // For any other GETATTR of a directory. This and the next function return nothing if the request
   // needs a STAT of its own.

@@ -11,6 +11,7 @@
 #include "fuse/process/process_state.h"
 #include "fuse/size/size_update.h"
 #include "fuse/size/write_flags.h"
+#include "protocol/acl.h"
 #include "protocol/system_attributes.h"
 
 namespace leasefs::fuse {
@@ -156,6 +157,8 @@ Status get_attributes(const Request& request, fuse_ino_t inode, fuse_file_info* 
                         ? update_size_for_stat(request, inode, attributes.size())
                         : update_kernel_size(request, inode, attributes.size(), InodeLock::kHeld));
   }
+  file_system.acl_cache.store_attributes(request.get_thread_id(), attributes,
+                                         request.get_fetch_time());
   return reply_attributes(request, make_entry(attributes));
 }
 
@@ -255,16 +258,16 @@ Status set_attributes(const Request& request, fuse_ino_t inode, struct stat* val
   ASSIGN_OR_RETURN(const auto attributes,
                    mark_missing_as_stale(change_attributes(request, inode, *values, fields, info)));
   request.get_file_system().nodes.update_attributes(inode, attributes);
+  if ((fields & FUSE_SET_ATTR_MODE) != 0) request.get_file_system().acl_cache.record_change();
   if (!finish_size_overwrite(request, attributes)) return {};
   if (open_inode) open_inode->reported_change_count = attributes.change_count();
   return reply_attributes(request, make_entry(attributes));
 }
 
-// The kernel and `ls` ask for security labels and ACLs all the time; refusing them needs no
-// request.
+// The kernel and `ls` ask for security labels all the time; refusing them needs no request.
 Status check_attribute_name(std::string_view name) {
   if (name.starts_with("user.") || name.starts_with("trusted.") ||
-      name.starts_with(kSystemAttributePrefix)) {
+      name.starts_with(kSystemAttributePrefix) || is_acl_attribute(name)) {
     return {};
   }
   return make_error(ErrorCode::kNotSupported, "unsupported extended attribute namespace");
@@ -282,9 +285,33 @@ Status reply_sized_bytes(const Request& request, std::string_view bytes, size_t 
   return {};
 }
 
+Result<pb::Attributes> get_attributes_for_acl(const Request& request, fuse_ino_t inode) {
+  FileSystem& file_system = request.get_file_system();
+  const FileId file_id = get_file_id(inode);
+  file_system.path_prefetcher.keep_path(request);
+  auto cached = file_system.acl_cache.take_attributes(request.get_thread_id(), file_id);
+  if (const pb::Attributes* looked_up = request.find_preceding_lookup(file_id)) return *looked_up;
+  if (cached) return std::move(*cached);
+  auto attributes = mark_missing_as_stale(fetch_attributes(request, make_location(inode)));
+  if (!has_error(attributes, ErrorCode::kStaleFile)) return attributes;
+  cached = file_system.nodes.get_last_attributes(inode);
+  return cached ? std::move(*cached) : attributes;
+}
+
+Status get_acl(const Request& request, fuse_ino_t inode, const char* name, size_t capacity) {
+  if (inode != kPrivateDirectoryId) {
+    ASSIGN_OR_RETURN(const auto attributes, get_attributes_for_acl(request, inode));
+    const std::optional<std::string> value = encode_acl_attribute(attributes, name);
+    if (value) return reply_sized_bytes(request, *value, capacity);
+  }
+  fuse_reply_err(request.get_raw(), ENODATA);
+  return {};
+}
+
 Status get_extended_attribute(const Request& request, fuse_ino_t inode, const char* name,
                               size_t capacity) {
   RETURN_IF_ERROR(check_attribute_name(name));
+  if (is_acl_attribute(name)) return get_acl(request, inode, name, capacity);
   if (std::string_view(name) == kConfigPathAttribute) {
     const client::ClientConfig& config = request.get_file_system().context.get_config();
     return reply_sized_bytes(request, config.path.native(), capacity);
@@ -310,7 +337,9 @@ Status change_extended_attribute(const Request& request, fuse_ino_t inode, const
   RETURN_IF_ERROR(check_attribute_name(name));
   *message.mutable_location() = make_location(inode);
   message.set_name(name);
-  return request.reply_status(request.call(std::move(message)));
+  const auto reply = request.call(std::move(message));
+  if (is_acl_attribute(name)) request.get_file_system().acl_cache.record_change();
+  return request.reply_status(reply);
 }
 
 Status set_extended_attribute(const Request& request, fuse_ino_t inode, const char* name,

@@ -160,6 +160,7 @@ Status create_file(const Request& request, fuse_ino_t parent, const char* name, 
   message.set_create(true);
   message.set_must_create((info->flags & O_EXCL) != 0);
   message.set_mode(mode & ALLPERMS);
+  message.set_umask(fuse_req_ctx(request.get_raw())->umask);
   const Result<pb::Attributes> opened = open_handle(request, message, *info);
   // The name is a symbolic link or a special file, which only the kernel can open.
   if (has_error(opened, ErrorCode::kSymlinkLoop) ||

@@ -101,6 +101,7 @@ Status create_inode(const Request& request, fuse_ino_t parent, const char* name,
                     pb::MakeNode::Request message = {}) {
   *message.mutable_location() = make_location(parent, name);
   message.set_mode(mode);
+  message.set_umask(fuse_req_ctx(request.get_raw())->umask);
   ASSIGN_OR_RETURN(const auto reply, request.call(std::move(message)));
   record_entry_change(request, parent, name);
   return reply_entry(request, parent, name,

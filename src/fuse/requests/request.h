@@ -13,6 +13,7 @@
 #include "fuse/lifecycle/crash_watchdog.h"
 #include "fuse/lifecycle/unreleased_handles.h"
 #include "fuse/names/access_proofs.h"
+#include "fuse/names/acl_cache.h"
 #include "fuse/names/directory_lookups.h"
 #include "fuse/names/node_table.h"
 #include "fuse/names/path_prefetcher.h"
@@ -50,6 +51,7 @@ struct FileSystem {
   // The kernel caches no attributes, so within one open() or stat() it sends LOOKUP and then
   // GETATTR.
   NextRequestCache<CachedLookup> lookup_cache{2ms};
+  AclCache acl_cache;
   DirectoryLookups directory_lookups;
   JobCache job_cache{context.get_runtime()};
   ResizeTracker resize_tracker;
