@@ -201,7 +201,7 @@ def test_member_from_before_a_restore_rejoins_and_keeps_its_data(cluster, work_d
         os.kill(cluster.get_pid("etcd2"), signal.SIGSTOP)
         starts = [cluster.start_command("cluster", "start", "--dir", cluster.directory, node)
                   for node in ("etcd0", "etcd1")]
-        wait_until(lambda: any(is_listening_for_clients(cluster, node) for node in ("etcd0", "etcd1")),
+        wait_until(lambda: any(is_listening_for_clients(cluster, f"etcd{i}") for i in (0, 1)),
                    "a member has taken the stalled one for a running one")
         os.kill(cluster.get_pid("etcd2"), signal.SIGCONT)
         assert [start.wait() for start in starts] == [0, 0]
