@@ -8,7 +8,8 @@
  *
  * Two switches bound the state space. WRITE_COUNT=0 leaves out the state that clients keep, which
  * the fencing rules must not depend on. HAS_FENCES=0 leaves out time, fences and exclusive
- * layouts, which the rules for stamps and commits must not depend on.
+ * layouts, which the rules for stamps and commits must not depend on. With that, HAS_SILENCE=1 has
+ * time and silent clients in place of recalls.
  *
  * Each MUTATE_* macro removes one rule. check_model.py requires a violation for each.
  */
@@ -27,6 +28,9 @@
 #endif
 #ifndef HAS_FENCES
 #define HAS_FENCES 1
+#endif
+#ifndef HAS_SILENCE
+#define HAS_SILENCE 0
 #endif
 #define SERVE_PERIOD 1
 
@@ -58,6 +62,7 @@ typedef Record {
   unsigned iomode : 2;
   unsigned released_iomode : 2; /* Returned, and not covered by a fence yet. */
   bit is_removed;               /* Expired, evicted or revoked. */
+  bit is_silent;                /* Its tickets have expired, and it keeps its layout. */
   bit has_commit_outcome;
   /* Lost at a failover. */
   unsigned seqid : 4;
@@ -121,7 +126,14 @@ byte write_count;
 #ifdef MUTATE_GRACE_STAMP
 #define may_others_stamp(c) true
 #else
-#define may_others_stamp(c) (records[c].has_reconnected || records[c].iomode == NONE)
+#define may_others_stamp(c) \
+  (records[c].has_reconnected || records[c].is_silent || records[c].iomode == NONE)
+#endif
+
+#ifdef MUTATE_SILENCE_WAIT
+#define have_tickets_expired(c) true
+#else
+#define have_tickets_expired(c) (records[c].lease_left == 0)
 #endif
 
 #ifdef MUTATE_GRACE_PERIOD
@@ -195,6 +207,9 @@ inline grant_layout(c, requested) {
 
 inline send_state(c) {
   records[c].lease_left = LEASE;
+#ifndef MUTATE_SILENCE_END
+  records[c].is_silent = false;
+#endif
   if
   :: may_write_later && records[c].iomode == NONE ->
     set_state(clients[c].reply, term, records[c].seqid, NONE, false, 0)
@@ -249,6 +264,7 @@ inline start_fence() {
  */
 inline remove_layout(c) {
   records[c].is_removed = true;
+  records[c].is_silent = false;
   records[c].iomode = NONE;
   records[c].is_recalled = false;
   records[c].recall_left = 0;
@@ -390,9 +406,11 @@ inline receive_commit_reply(c) {
   step(can_grant(c, WRITE), grant_layout(c, WRITE)) \
   step(HAS_FENCES && can_grant(c, EXCLUSIVE), grant_layout(c, EXCLUSIVE)) \
   step(is_connected(c) && clients[c].reply.term == 0, send_state(c)) \
-  step(is_connected(c) && records[c].iomode != NONE && !records[c].is_recalled && \
-       !clients[c].has_recall, start_recall(c)) \
+  step(!HAS_SILENCE && is_connected(c) && records[c].iomode != NONE && \
+       !records[c].is_recalled && !clients[c].has_recall, start_recall(c)) \
   step(records[c].released_iomode != NONE, start_fence()) \
+  step(HAS_SILENCE && !records[c].is_removed && have_tickets_expired(c), \
+       records[c].is_silent = true) \
   step(!records[c].is_removed, remove_layout(c)) \
   step(!records[c].has_reconnected, reconnect_client(c)) \
   step(clients[c].reply.term != 0, receive_state(c)) \
@@ -413,7 +431,7 @@ active proctype run_cluster() {
   do
   client_steps(0)
   client_steps(1)
-  step(HAS_FENCES, advance_time())
+  step(HAS_FENCES || HAS_SILENCE, advance_time())
   step(HAS_FENCES, apply_fences())
   step(HAS_FENCES, exchange_heartbeat())
   step(HAS_FENCES, restart_server())

@@ -47,7 +47,9 @@ void add_shape_options(CLI::App& up, cluster::ClusterShape& shape) {
       ->check(CLI::Range(1, 9))
       ->default_str(std::to_string(cluster::kDefaultMetadataServerCount));
   cluster::NodeSettings& metadata = shape.metadata_settings;
-  add_node_option(up, "lease", metadata, parse_duration, "Lease of a client");
+  add_node_option(up, "lease", metadata, parse_duration,
+                  "Validity of tickets; in a new cluster also the default of --eviction-timeout");
+  add_node_option(up, "eviction_timeout", metadata, parse_duration, "See metadata-server");
   add_node_option(up, "failure_timeout", metadata, parse_duration, "See metadata-server");
   add_node_option(up, "repair_delay", metadata, parse_duration, "See metadata-server");
   add_node_option(up, "move_delay", metadata, parse_duration, "See metadata-server");
@@ -75,9 +77,13 @@ Status check_mirror_count(const cluster::ClusterShape& shape) {
                     mirror_count, shape.data_server_count);
 }
 
-Status start_cluster(const ClusterOptions& options) {
+Status start_cluster(ClusterOptions options) {
   std::string config = (std::filesystem::absolute(options.directory) / "client.toml").string();
-  if (!std::filesystem::exists(config)) RETURN_IF_ERROR(check_mirror_count(options.shape));
+  if (!std::filesystem::exists(config)) {
+    RETURN_IF_ERROR(check_mirror_count(options.shape));
+    cluster::NodeSettings& settings = options.shape.metadata_settings;
+    if (settings.contains("lease")) settings.try_emplace("eviction_timeout", settings.at("lease"));
+  }
   RETURN_IF_ERROR(cluster::start_cluster(options.directory, options.shape));
   if (options.is_json) {
     print_result({{"config", config}}, /*is_json=*/true);

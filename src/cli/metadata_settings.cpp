@@ -26,7 +26,10 @@ void MetadataSettings::add_to(Settings& settings) {
   server.add_to(settings, kMaxDefaultMetadataThreadCount);
   settings.add_setting("etcd_endpoints", etcd_endpoints, "HOST:CLIENT_PORT of every etcd member",
                        Settings::Presence::kRequired);
-  settings.add_setting("lease", options.lease, "Lease of a client");
+  settings.add_setting("lease", options.lease, "Validity of tickets, and deadline of a recall");
+  settings.add_setting("eviction_timeout", eviction_timeout,
+                       "Time for which a silent client keeps what nobody else needs; 0 selects "
+                       "120s, or the lease if that is longer");
   settings.add_setting("mirrors", mirror_count, "Replicas of each stripe of a new file");
   settings.add_size_setting("stripe_unit", stripe_unit, "Default stripe unit of a new file");
   settings.add_setting("failure_timeout", options.failure_timeout,
@@ -48,6 +51,10 @@ Result<metadata::MetadataServerOptions> MetadataSettings::build_options() const 
   RETURN_IF_ERROR(check_range("snapshot_entries", options.journal.snapshot_entry_count, 1,
                               kMaxSnapshotEntryCount));
   metadata::MetadataServerOptions result = options;
+  if (eviction_timeout != 0s) {
+    RETURN_IF_ERROR(check_timeout("eviction_timeout", eviction_timeout, options.lease));
+    result.eviction_timeout = eviction_timeout;
+  }
   result.name = server.name;
   result.listen_address = server.listen_address;
   result.mirror_count = mirror_count;

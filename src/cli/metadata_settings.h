@@ -10,6 +10,7 @@ struct MetadataSettings {
   ServerSettings server;
   std::vector<std::string> etcd_endpoints;
   metadata::MetadataServerOptions options;
+  Duration eviction_timeout{};  // 0 keeps that of `options`.
   uint64_t mirror_count = options.mirror_count;
   uint64_t stripe_unit = options.stripe_unit;
 

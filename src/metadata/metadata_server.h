@@ -18,7 +18,9 @@ struct MetadataServerOptions {
   std::string name;
   std::string listen_address;
   TicketKey ticket_key{};
-  Duration lease = 10s;
+  Duration lease = 10s;  // The validity of tickets.
+  // A silent client keeps what nobody else needs for this long, and at least for `lease`.
+  Duration eviction_timeout = 120s;
   uint32_t mirror_count = 2;
   uint32_t stripe_unit = kDefaultStripeUnit;
   // A data server is down after this long without a heartbeat, or with a stalled disk.

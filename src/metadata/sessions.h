@@ -1,6 +1,7 @@
 // The connections and leases of clients in this term, and exactly-once execution of their requests.
 #pragma once
 
+#include "metadata/layout/lease_timers.h"
 #include "metadata/recent_changes.h"
 #include "metadata/term.h"
 #include "rpc/channel.h"
@@ -30,8 +31,6 @@ struct ClientSession {
   rpc::ChannelPointer channel;  // Null until the client has sent CONNECT in this term.
   uint64_t connection_number = 0;
   ClusterTime ticket_expiry = 0;
-  // When the server ends the lease, or forgets the client if it has ended. No ticket outlives it.
-  ClusterTime deadline = 0;
 
   uint64_t completed_below = 0;
   // Requests on `channel` without a journaled outcome: still running (nullopt), or failed.
@@ -67,6 +66,7 @@ class Sessions {
   // One entry for each client of the state.
   absl::node_hash_map<ClientId, ClientSession>& get_sessions() { return sessions_; }
   [[nodiscard]] const ClientSession& get_session(ClientId id) const { return sessions_.at(id); }
+  LeaseTimers& get_lease_timers() { return lease_timers_; }
 
  private:
   [[nodiscard]] Status check_channel(const Caller& caller) const;
@@ -74,6 +74,7 @@ class Sessions {
 
   Term& term_;
   RecentChanges recent_changes_{term_};
+  LeaseTimers lease_timers_{term_};
   absl::node_hash_map<ClientId, ClientSession> sessions_;
 };
 

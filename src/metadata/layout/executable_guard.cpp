@@ -12,6 +12,8 @@ constexpr Duration kExecutablePollInterval = 10ms;
 Task<Result<bool>> ExecutableGuard::try_admit(const File& file, Access access) {
   const Layout* conflict = find_conflict(file, access);
   if (conflict == nullptr) co_return true;
+  // An execution only reads, and so evicts nobody.
+  if (access == Access::kWrite) timers_.record_conflict(conflict->client_id);
   const LocalTime now = term_.runtime.get_time();
   if (!deadline_) deadline_ = now + kReleaseTimeout;
   if (now >= *deadline_) {

@@ -6,10 +6,11 @@ namespace leasefs::metadata {
 
 Grace::Grace(Term& term) : term_(term), file_released_(term.runtime) {
   for (const auto& [client_id, client] : term.state.clients) {
-    if (!client.identity.is_expired()) unreclaimed_client_ids_.insert(client_id);
-  }
-  for (FileId file_id : term.state.written_file_ids) {
-    unreclaimed_writer_counts_[file_id] = term.state.files.at(file_id).writer_ids.size();
+    if (client.identity.is_expired() || client.is_silent()) continue;
+    unreclaimed_client_ids_.insert(client_id);
+    for (const Layout* layout : term.state.prefetch_layouts(client.layout_ids)) {
+      if (layout->is_writer()) ++unreclaimed_writer_counts_[layout->file_id];
+    }
   }
   term.add_observer([this](const Effects& effects) {
     for (const Effects::RemovedLayout& removed : effects.removed_layouts) {

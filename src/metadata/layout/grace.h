@@ -12,11 +12,11 @@ class Grace {
  public:
   explicit Grace(Term& term);
 
-  // The client has reconnected, or its lease has ended.
+  // The client has reconnected, or has no valid tickets: it is silent, or its lease has ended.
   void release_client(const Client& client);
 
   [[nodiscard]] size_t get_unreclaimed_count() const { return unreclaimed_client_ids_.size(); }
-  // Also true for a client of this term, and for one whose lease has ended.
+  // Also true for a client of this term, and for one that has been released without a reclaim.
   [[nodiscard]] bool has_reclaimed(ClientId client_id) const {
     return !unreclaimed_client_ids_.contains(client_id);
   }

@@ -137,7 +137,7 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
   const auto resolve =
       request.create() || request.must_create() ? resolve_path : resolve_existing_path;
   ConflictQueue::Claim claim(conflict_queue_);
-  ExecutableGuard guard(term_, caller.client_id);
+  ExecutableGuard guard(term_, sessions_.get_lease_timers(), caller.client_id);
   bool needs_flush = request.truncate();
   OpenPacer::Admission admission(open_pacer_, caller.client_id);
   while (true) {

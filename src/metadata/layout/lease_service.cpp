@@ -19,6 +19,11 @@ constexpr size_t kMaxRemovalsPerInterval = 20'000;
 constexpr size_t kRemovalsPerClient = 16;
 constexpr size_t kMaxClientNameLength = 255;
 
+std::string describe_client(const Client& client) {
+  return fmt::format("client {} (\"{}\")", client.identity.client_id(),
+                     absl::CEscape(client.identity.name()));
+}
+
 }  // namespace
 
 LeaseService::LeaseService(Term& term, Sessions& sessions, Grace& grace, Recalls& recalls,
@@ -30,9 +35,8 @@ LeaseService::LeaseService(Term& term, Sessions& sessions, Grace& grace, Recalls
       encoder_(encoder),
       servers_(servers) {
   for (const auto& [client_id, client] : term.state.clients) {
-    sessions.get_sessions()[client_id].deadline = client.identity.is_expired()
-                                                      ? term.get_time() + kOutcomeRetention.count()
-                                                      : term.get_ticket_horizon();
+    sessions.get_sessions().try_emplace(client_id);
+    if (client.identity.is_expired()) timers_.record_lease_end(client_id, kOutcomeRetention);
   }
   scope_.spawn(expire_leases());
 }
@@ -53,10 +57,11 @@ Result<pb::Connect::Reply> LeaseService::connect_client(const Caller& caller,
   if (client->identity.verifier() != request.verifier()) {
     return make_error(ErrorCode::kNotPermitted, "wrong verifier for client {}", client_id);
   }
+  const bool is_first_connect = !sessions_.get_session(client_id).channel;
   RETURN_IF_ERROR(bind_channel(client_id, caller.channel, request.connection_number()));
-  if (!grace_.has_reclaimed(client_id)) reclaim_soft_layouts(term_, *client, request);
   reply.set_is_expired(client->identity.is_expired());
   if (!reply.is_expired()) {
+    if (is_first_connect) reclaim_soft_layouts(term_, *client, request);
     grace_.release_client(*client);
     extend_lease(*client, *reply.mutable_lease());
     recalls_.resend_callbacks(*client);
@@ -81,6 +86,7 @@ Result<ClientId> LeaseService::find_or_add_client(const pb::Connect::Request& re
   identity.set_name(request.name().substr(0, kMaxClientNameLength));
   term_.write_record(std::move(record));
   sessions_.get_sessions().try_emplace(client_id);
+  timers_.record_renewal(client_id);
   return client_id;
 }
 
@@ -112,7 +118,11 @@ Result<pb::Renew::Reply> LeaseService::renew_lease(const Caller& caller,
 void LeaseService::extend_lease(const Client& client, pb::Lease& lease) {
   ClientSession& session = sessions_.get_sessions().at(client.identity.client_id());
   session.ticket_expiry = term_.issue_expiry();
-  session.deadline = term_.get_ticket_horizon();
+  timers_.record_renewal(client.identity.client_id());
+  if (client.is_silent()) {
+    spdlog::info("{} has resumed", describe_client(client));
+    write_silence(client, 0);
+  }
   lease.set_client_id(client.identity.client_id());
   lease.set_term(term_.number);
   lease.set_expiry(session.ticket_expiry);
@@ -148,18 +158,25 @@ size_t LeaseService::count_clients() const {
       term_.state.clients, [](const auto& entry) { return !entry.second.identity.is_expired(); });
 }
 
+void LeaseService::write_silence(const Client& client, ClusterTime silence_time) {
+  stored::Record record;
+  stored::ClientSilence& change = *record.add_mutations()->mutable_set_client_silence();
+  change.set_client_id(client.identity.client_id());
+  change.set_silence_time(silence_time);
+  term_.write_record(std::move(record));
+}
+
 void LeaseService::end_lease(const Client& client, std::string_view cause,
                              bool have_tickets_expired, stored::Record record) {
   report_lost_transactions(term_, client.layout_ids, cause);
   stored::EndLease& change = *record.add_mutations()->mutable_end_lease();
   change.set_client_id(client.identity.client_id());
   change.set_have_tickets_expired(have_tickets_expired);
-  change.set_abort_time(term_.get_time());
+  change.set_abort_time(get_abort_time(term_, client));
   change.set_includes_writers_without_segments(true);
   term_.write_record(std::move(record));
   grace_.release_client(client);
-  sessions_.get_sessions().at(client.identity.client_id()).deadline =
-      term_.get_time() + kOutcomeRetention.count();
+  timers_.record_lease_end(client.identity.client_id(), kOutcomeRetention);
 }
 
 void LeaseService::remove_client(ClientId client_id) {
@@ -167,52 +184,47 @@ void LeaseService::remove_client(ClientId client_id) {
   record.add_mutations()->set_remove_client(client_id);
   term_.write_record(std::move(record));
   sessions_.get_sessions().erase(client_id);
+  timers_.remove_client(client_id);
 }
 
 Task<> LeaseService::expire_leases() {
-  LocalTime last_contact_time = term_.runtime.get_time();
-  bool is_postponing = false;
   while (true) {
-    const ClusterTime due_time = term_.get_time() + kExpiryCheckInterval.count();
+    const LocalTime start_time = term_.runtime.get_time();
     co_await sleep_for(term_.runtime, kExpiryCheckInterval);
     co_await term_.wait_until_durable();
-    // Clients could not renew while this process or the journal was stalled.
-    const ClusterTime now = term_.get_time();
-    const ClusterTime stall = now - due_time > term_.options.lease.count() / 8 ? now - due_time : 0;
-    // If this server is isolated, its clients keep their leases until a standby has taken over.
-    // If the isolation ends first, they get its length back, up to one lease from now.
-    const Duration silence = term_.runtime.get_time() - last_contact_time;
-    const bool is_silent = are_most_servers_silent(term_, servers_);
-    const ClusterTime isolation = is_postponing && !is_silent ? silence.count() : 0;
-    if (!is_silent) last_contact_time = term_.runtime.get_time();
-    is_postponing = is_silent && silence < get_max_handover_delay(term_);
-    std::vector<ClientId> overdue_ids;
-    for (auto& [client_id, session] : sessions_.get_sessions()) {
-      session.deadline = std::max<ClusterTime>(
-          session.deadline + stall,
-          std::min<ClusterTime>(session.deadline + isolation, now + term_.options.lease.count()));
-      if (now > session.deadline) overdue_ids.push_back(client_id);
+    const Duration elapsed = term_.runtime.get_time() - start_time;
+    // What keeps most data servers from this server probably keeps clients from it too.
+    timers_.set_general_outage(are_most_servers_silent(term_, servers_));
+    if (timers_.is_general_outage()) {
+      timers_.exclude_time(elapsed);
+      continue;
     }
-    if (is_postponing) continue;
-    std::ranges::sort(overdue_ids);
-    expire_clients(overdue_ids);
+    // Clients could not renew while this process or the journal was stalled.
+    const Duration stall = elapsed - kExpiryCheckInterval;
+    if (stall > term_.options.lease / 8) timers_.exclude_time(stall);
+    check_silent_clients();
   }
 }
 
-void LeaseService::expire_clients(std::span<const ClientId> client_ids) {
+void LeaseService::check_silent_clients() {
   size_t removed_count = 0;
-  for (ClientId client_id : client_ids) {
+  for (const ClientId client_id : timers_.list_silent_clients()) {
     if (removed_count >= kMaxRemovalsPerInterval) return;
     const Client& client = term_.state.clients.at(client_id);
+    const bool is_overdue = timers_.is_overdue(client_id);
+    if (!is_overdue && client.is_silent()) continue;
     removed_count += kRemovalsPerClient + count_layouts(term_, client);
     if (client.identity.is_expired()) {
       remove_client(client_id);
-      continue;
+    } else if (is_overdue) {
+      spdlog::info("the lease of {} has expired", describe_client(client));
+      term_.metrics.expired_leases.Increment();
+      end_lease(client, "the lease expired", /*have_tickets_expired=*/true);
+    } else {
+      spdlog::info("{} is silent, and its tickets have expired", describe_client(client));
+      write_silence(client, term_.get_time());
+      grace_.release_client(client);
     }
-    spdlog::info("the lease of client {} (\"{}\") has expired", client_id,
-                 absl::CEscape(client.identity.name()));
-    term_.metrics.expired_leases.Increment();
-    end_lease(client, "the lease expired", /*have_tickets_expired=*/true);
   }
 }
 

@@ -1,7 +1,5 @@
-// CONNECT, RENEW and DISCONNECT, and the expiry and eviction of clients.
+// CONNECT, RENEW and DISCONNECT, and the silence, expiry and eviction of clients.
 #pragma once
-
-#include <span>
 
 #include "metadata/layout/layout_encoder.h"
 #include "metadata/servers/data_servers.h"
@@ -32,15 +30,18 @@ class LeaseService {
   Status bind_channel(ClientId client_id, const rpc::ChannelPointer& channel,
                       uint64_t connection_number);
   void extend_lease(const Client& client, pb::Lease& lease);
+  // A `silence_time` of 0 ends the silence.
+  void write_silence(const Client& client, ClusterTime silence_time);
   // Writes `record` together with the end of the lease.
   void end_lease(const Client& client, std::string_view cause, bool have_tickets_expired,
                  stored::Record record = {});
   void remove_client(ClientId client_id);
   Task<> expire_leases();
-  void expire_clients(std::span<const ClientId> client_ids);
+  void check_silent_clients();
 
   Term& term_;
   Sessions& sessions_;
+  LeaseTimers& timers_ = sessions_.get_lease_timers();
   Grace& grace_;
   Recalls& recalls_;
   LayoutEncoder& encoder_;

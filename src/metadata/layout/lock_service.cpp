@@ -76,7 +76,7 @@ Task<Result<pb::TestLock::Reply>> LockService::test_lock(const Caller& caller,
   const Lock lock = decode_lock(caller.client_id, request.lock());
   std::optional<Waiter> waiter;
   CO_ASSIGN_OR_RETURN(const auto conflict, co_await wait_until_free(caller, request.file_id(), lock,
-                                                                    /*wait=*/false, waiter));
+                                                                    WaitMode::kTest, waiter));
   pb::TestLock::Reply reply;
   if (conflict) *reply.mutable_conflict() = encode_lock(*conflict);
   co_return reply;
@@ -115,15 +115,24 @@ const Lock* LockService::find_conflict(FileId file_id, const Lock& lock) const {
   return table == nullptr ? nullptr : table->find_conflict(lock);
 }
 
+void LockService::record_conflicts(FileId file_id, const Lock& lock) {
+  for (const Lock& held : term_.state.locks.at(file_id).get_locks()) {
+    if (held.conflicts_with(lock)) sessions_.get_lease_timers().record_conflict(held.client_id);
+  }
+}
+
 Task<Result<std::optional<Lock>>> LockService::wait_until_free(const Caller& caller, FileId file_id,
-                                                               Lock lock, bool wait,
+                                                               Lock lock, WaitMode mode,
                                                                std::optional<Waiter>& waiter) {
   const LocalTime start_time = term_.runtime.get_time();
   while (true) {
     CO_RETURN_IF_ERROR(check_request(caller, file_id, lock));
     const Lock* conflict = find_conflict(file_id, lock);
     if (conflict == nullptr) co_return std::nullopt;
-    const Duration limit = wait ? kWaitTimeout : conflict->is_closing ? kClosingLockTimeout : 0s;
+    if (mode != WaitMode::kTest) record_conflicts(file_id, lock);
+    const Duration limit = mode == WaitMode::kWait ? kWaitTimeout
+                           : conflict->is_closing  ? kClosingLockTimeout
+                                                   : 0s;
     const Duration timeout = start_time + limit - term_.runtime.get_time();
     if (timeout <= 0s) co_return *conflict;
     if (!waiter) waiter.emplace(*this, file_id, lock);
@@ -135,8 +144,10 @@ Task<Status> LockService::acquire_lock(const Caller& caller, const pb::SetLock::
   const FileId file_id = request.file_id();
   const Lock lock = decode_lock(caller.client_id, request.lock());
   std::optional<Waiter> waiter;
-  CO_ASSIGN_OR_RETURN(const auto conflict,
-                      co_await wait_until_free(caller, file_id, lock, request.wait(), waiter));
+  CO_ASSIGN_OR_RETURN(
+      const auto conflict,
+      co_await wait_until_free(caller, file_id, lock,
+                               request.wait() ? WaitMode::kWait : WaitMode::kTry, waiter));
   if (conflict) {
     if (waiter) waiter->save_position();
     co_return make_error(ErrorCode::kWouldBlock, "client {} has locked [{}, {}) of file {}",

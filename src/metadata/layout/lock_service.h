@@ -20,6 +20,7 @@ class LockService {
 
  private:
   class Waiter;
+  enum class WaitMode { kTest, kTry, kWait };
   using OwnerKey = std::tuple<FileId, ClientId, uint64_t, bool>;
   struct SavedPosition {
     uint64_t sequence = 0;
@@ -30,10 +31,12 @@ class LockService {
   // Returns null unless the caller has the file open; with a per-user key, for reading or writing.
   [[nodiscard]] const File* find_open_file(const Caller& caller, FileId file_id) const;
   [[nodiscard]] const Lock* find_conflict(FileId file_id, const Lock& lock) const;
+  // Tells LeaseTimers of the holders of all locks that conflict with `lock`.
+  void record_conflicts(FileId file_id, const Lock& lock);
   // Returns the lock that still conflicts at the timeout, if any. Enters `waiter` into the queue if
   // it has to wait.
   Task<Result<std::optional<Lock>>> wait_until_free(const Caller& caller, FileId file_id, Lock lock,
-                                                    bool wait, std::optional<Waiter>& waiter);
+                                                    WaitMode mode, std::optional<Waiter>& waiter);
   Task<Status> acquire_lock(const Caller& caller, const pb::SetLock::Request& request);
   // Wakes the earliest waiters in `range` that can all be granted.
   void wake_waiters(FileId file_id, ByteRange range);

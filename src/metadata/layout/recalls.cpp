@@ -170,7 +170,11 @@ void Recalls::extend_deadlines(LayoutId layout_id) {
 }
 
 Task<> Recalls::enforce_deadline(std::shared_ptr<Recall> recall) {
-  while (!recall->is_finished && term_.get_time() <= recall->deadline) {
+  LeaseTimers& timers = sessions_.get_lease_timers();
+  while (!recall->is_finished) {
+    timers.record_conflict(term_.state.layouts.at(recall->layout_id).client_id);
+    if (timers.is_general_outage()) extend_deadlines(recall->layout_id);
+    if (term_.get_time() > recall->deadline) break;
     co_await finished_.wait(recall->layout_id,
                             std::min<Duration>(term_.get_time_until(recall->deadline) + 1ms,
                                                term_.options.lease / kRedundancyChecksPerLease));
@@ -191,7 +195,7 @@ Task<> Recalls::enforce_deadline(std::shared_ptr<Recall> recall) {
   removal.set_layout_id(layout.id);
   removal.set_is_abort(true);
   removal.set_have_tickets_expired(true);
-  removal.set_abort_time(term_.get_time());
+  removal.set_abort_time(get_abort_time(term_, term_.state.clients.at(client_id)));
   removal.set_includes_writers_without_segments(true);
   term_.write_record(std::move(record));
   co_await announce_change({{client_id, recall->layout_id}}, epoch);

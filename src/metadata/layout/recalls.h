@@ -36,8 +36,9 @@ class Recalls {
   Recalls(Term& term, Sessions& sessions, const DataServers& servers);
 
   // Starts a recall, or joins a running one with the same scope. The layout is revoked if it has
-  // not complied after one lease in which its file had the replicas for a commit, and its
-  // holder reported no pending commit.
+  // not complied after one lease in which its file had the replicas for a commit, there was no
+  // general outage, and its holder reported no pending commit. If the holder has not renewed
+  // meanwhile, its lease ends too.
   RecallPointer start_recall(const Layout& layout, const RecallScope& scope);
   Task<> wait_until_finished(std::vector<RecallPointer> recalls);
   // Precedes a truncate to 0, which ends only the unreported losses of earlier aborts. Flushes the

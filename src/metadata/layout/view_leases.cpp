@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kViewCallbackRetryDelay = 10ms;
 constexpr Duration kViewRemovalInterval = 1s;
+// The delayed commits must not reach their operation timeout, or stall a recall into a revocation.
+constexpr Duration kMaxHoldDuration = 30s;
 // Stands for a client that the previous term has evicted, and whose files are no longer known.
 constexpr ClientId kUnknownHolderId = 0;
 
@@ -53,7 +55,7 @@ Task<> ViewLeases::hold_view(FileId file_id, ClientId client_id, Duration durati
     co_await revoked_.wait(file_id);
     co_await sleep_for(term_.runtime, 0s);  // The changes that have waited go first.
   }
-  add_holder(file_id, client_id, std::min(duration, term_.options.lease / 2));
+  add_holder(file_id, client_id, std::min(duration, kMaxHoldDuration));
 }
 
 Task<bool> ViewLeases::try_revoke(FileId file_id) {
@@ -106,8 +108,13 @@ Task<> ViewLeases::revoke_lease(FileId file_id, ClientId client_id) {
   request.set_file_id(file_id);
   // A client without a record has disconnected.
   while (client_id == kUnknownHolderId || term_.state.find_client(client_id) != nullptr) {
-    const Duration remaining =
-        holders_.at(file_id).expiries.at(client_id) - term_.runtime.get_time();
+    Duration remaining = holders_.at(file_id).expiries.at(client_id) - term_.runtime.get_time();
+    // A long hold ends with its client's tickets. No other lease is that long.
+    if (remaining > kDuration && client_id != kUnknownHolderId) {
+      const Duration ticket_duration =
+          term_.get_time_until(sessions_.get_session(client_id).ticket_expiry);
+      remaining = std::min(remaining, ticket_duration);
+    }
     if (remaining <= 0s) break;
     if (const rpc::ChannelPointer channel = sessions_.find_channel(client_id)) {
       if (co_await channel->call<pb::RevokeView>(request, remaining)) break;

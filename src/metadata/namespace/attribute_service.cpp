@@ -114,7 +114,7 @@ Task<Result<pb::SetAttributes::Reply>> AttributeService::set_attributes(
 Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
                                                         const pb::SetAttributes::Request& request) {
   ConflictQueue::Claim claim(conflict_queue_);
-  ExecutableGuard guard(term_, caller.client_id);
+  ExecutableGuard guard(term_, sessions_.get_lease_timers(), caller.client_id);
   bool needs_flush = request.size() == 0 && !request.grow_only();
   while (true) {
     CO_RETURN_IF_ERROR(sessions_.check_caller(caller));

@@ -321,8 +321,10 @@ absl::btree_map<LayoutId, ClientId> QuotaGrants::list_holders(const Account& acc
   absl::btree_map<LayoutId, ClientId> holders;
   for (const FileId file_id : account.file_ids) {
     for (const auto& [layout_id, grant] : files_.at(file_id).layouts) {
-      if (grant.byte_count == 0 || grant.is_presumed) continue;
-      holders[layout_id] = term_.state.layouts.at(layout_id).client_id;
+      const Client& client = term_.state.clients.at(term_.state.layouts.at(layout_id).client_id);
+      // A presumed grant ends with its client's reclaim, unless that client stays silent.
+      if (grant.byte_count == 0 || (grant.is_presumed && !client.is_silent())) continue;
+      holders[layout_id] = client.identity.client_id();
     }
   }
   return holders;

@@ -55,7 +55,7 @@ class QuotaGrants {
     bool has_free_overwrites = false;  // A grant may have an allocated_end.
   };
   struct Account {
-    Account(Term& term, const Sessions& sessions) : round(term, sessions) {}
+    Account(Term& term, Sessions& sessions) : round(term, sessions) {}
 
     uint64_t granted_bytes = 0;
     uint64_t presumed_bytes = 0;  // Part of granted_bytes.

@@ -23,9 +23,10 @@ constexpr Duration kMinClientWait = 12s;
 // one.
 constexpr Duration kMinClientBackoffDelay = 10min;
 
-uint32_t count_clients_with_lease(const State& state) {
-  return std::ranges::count_if(
-      state.clients, [](const auto& entry) { return !entry.second.identity.is_expired(); });
+uint32_t count_renewing_clients(const State& state) {
+  return std::ranges::count_if(state.clients, [](const auto& entry) {
+    return !entry.second.identity.is_expired() && !entry.second.is_silent();
+  });
 }
 
 bool is_silent(const Term& term, const RegisteredServer& server) {
@@ -47,11 +48,6 @@ bool are_most_servers_silent(const Term& term, const DataServers& servers) {
   return 2 * silent_count > server_count;
 }
 
-// The failure detector takes many silent servers for congestion, and waits ten timeouts.
-Duration get_max_handover_delay(const Term& term) {
-  return kMinTermAge + 10 * term.options.failure_timeout;
-}
-
 uint32_t HandoverPolicy::prepare_offer(const Term& term, const DataServers& servers) {
   is_offer_speculative_ = false;
   if (term.get_age() < kMinTermAge) return 0;
@@ -67,7 +63,7 @@ uint32_t HandoverPolicy::prepare_offer(const Term& term, const DataServers& serv
   const bool was_offering = std::exchange(is_offering_, !has_quorum);
   if (has_quorum) {
     backoff_delay_ = {};
-    const uint32_t lease_count = count_clients_with_lease(term.state);
+    const uint32_t lease_count = count_renewing_clients(term.state);
     if (lease_count == 0) return kClientCountOffset + 1;
     // The clients that have caused this term may be the only ones that reach this server.
     if (!is_accepting_for_client_) return 0;

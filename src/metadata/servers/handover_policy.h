@@ -10,8 +10,6 @@ namespace leasefs::metadata {
 
 // True if more than half of the data servers have sent nothing for failure_timeout.
 bool are_most_servers_silent(const Term& term, const DataServers& servers);
-// Returns the time from the start of that silence within which a standby takes over, if one can.
-Duration get_max_handover_delay(const Term& term);
 
 class HandoverPolicy {
  public:

@@ -23,7 +23,7 @@ void CommitRound::record_answer(LayoutId layout_id, ClusterTime round_time) {
 
 Task<> CommitRound::run_round() {
   while (!unanswered_layouts_.empty() &&
-         term_.get_time() < start_time_ + term_.options.lease.count()) {
+         (term_.get_time() < start_time_ + term_.options.lease.count() || has_silent_holder())) {
     send_space_recalls(sessions_, unanswered_layouts_, start_time_);
     co_await answered_.wait(kRepeatInterval);
   }
@@ -31,14 +31,21 @@ Task<> CommitRound::run_round() {
   end_time_ = term_.get_time();
 }
 
-void send_space_recalls(const Sessions& sessions,
-                        const absl::btree_map<LayoutId, ClientId>& layouts,
+bool CommitRound::has_silent_holder() const {
+  return std::ranges::any_of(unanswered_layouts_, [this](const auto& entry) {
+    const Client* client = term_.state.find_client(entry.second);
+    return client != nullptr && client->is_silent() && !client->identity.is_expired();
+  });
+}
+
+void send_space_recalls(Sessions& sessions, const absl::btree_map<LayoutId, ClientId>& layouts,
                         ClusterTime commit_round_time) {
   absl::btree_map<ClientId, pb::SpaceRecall::Request> recalls;
   for (const auto [layout_id, client_id] : layouts) {
     recalls[client_id].add_layout_ids(layout_id);
   }
   for (auto& [client_id, recall] : recalls) {
+    sessions.get_lease_timers().record_conflict(client_id);
     recall.set_commit_round_time(commit_round_time);
     if (const rpc::ChannelPointer channel = sessions.find_channel(client_id)) {
       channel->send_notification<pb::SpaceRecall>(recall);

@@ -8,17 +8,18 @@
 
 namespace leasefs::metadata {
 
-// Returning a grant is always safe, so the notifications do not wait for the journal.
-void send_space_recalls(const Sessions& sessions,
-                        const absl::btree_map<LayoutId, ClientId>& layouts,
+// Returning a grant is always safe, so the notifications do not wait for the journal. Each
+// counts as a conflict with a silent holder; see LeaseTimers.
+void send_space_recalls(Sessions& sessions, const absl::btree_map<LayoutId, ClientId>& layouts,
                         ClusterTime commit_round_time = 0);
 
 class CommitRound {
  public:
-  CommitRound(Term& term, const Sessions& sessions) : term_(term), sessions_(sessions) {}
+  CommitRound(Term& term, Sessions& sessions) : term_(term), sessions_(sessions) {}
 
   [[nodiscard]] bool is_running() const { return scope_.get_task_count() > 0; }
-  // Requires !is_running(). The round ends when each layout has answered, or after one lease.
+  // Requires !is_running(). The round ends when each layout has answered, or after one lease and
+  // the eviction of the silent holders.
   void start_round(absl::btree_map<LayoutId, ClientId> layouts);
   // The layout has answered the round that started at `round_time`, and so all earlier ones.
   void record_answer(LayoutId layout_id, ClusterTime round_time);
@@ -30,9 +31,10 @@ class CommitRound {
 
  private:
   Task<> run_round();
+  [[nodiscard]] bool has_silent_holder() const;
 
   Term& term_;
-  const Sessions& sessions_;
+  Sessions& sessions_;
   ClusterTime start_time_ = 0;
   ClusterTime end_time_ = 0;
   absl::btree_map<LayoutId, ClientId> unanswered_layouts_;

@@ -442,9 +442,7 @@ void SpaceService::recall_grants(ServerId server_id) {
   next_recall_time_ = now + kRecallInterval.count();
   absl::btree_map<LayoutId, ClientId> layouts;
   for (const auto& [layout_id, grant] : grants_) {
-    if (grant.is_presumed || (grant.amount.base_bytes() == 0 && grant.amount.stripes().empty())) {
-      continue;
-    }
+    if (grant.amount.base_bytes() == 0 && grant.amount.stripes().empty()) continue;
     if (server_ids.size() > 1 || is_charged_to(*ledger_.find_file(grant.file_id), server_id)) {
       layouts.emplace(layout_id, grant.client_id);
     }

@@ -38,6 +38,7 @@ class RecordApplier {
   Status apply_mutation(const stored::Mutation& mutation);
   Status put_server(const stored::Server& server);
   Status add_client(const stored::Client& identity);
+  Status set_client_silence(const stored::ClientSilence& change);
   Status end_lease(const stored::EndLease& change);
   Status remove_client(ClientId client_id);
   Status add_outcome(const stored::Outcome& outcome);

@@ -126,7 +126,7 @@ pb::Attributes encode_attributes(const State& state, const Inode& inode) {
     attributes.set_open_transaction_count(file->open_transaction_count);
     attributes.set_lost_transaction_count(file->lost_transaction_count);
     attributes.set_is_incomplete(!file->lost_ranges.is_empty());
-    attributes.set_may_be_incomplete(may_be_incomplete(*file));
+    attributes.set_may_be_incomplete(may_be_incomplete(*file) || file->silent_writer_count > 0);
     // Programs must not skip lost bytes as holes.
     if (!attributes.is_incomplete()) attributes.set_hole_bytes(file->allocation.hole_bytes);
     attributes.set_saved_bytes(file->allocation.saved_bytes);
@@ -169,6 +169,8 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
       return set_extended_attribute(mutation.set_extended_attribute());
     case Kind::kAddClient:
       return add_client(mutation.add_client());
+    case Kind::kSetClientSilence:
+      return set_client_silence(mutation.set_client_silence());
     case Kind::kEndLease:
       return end_lease(mutation.end_lease());
     case Kind::kRemoveClient:

@@ -30,7 +30,7 @@ namespace leasefs::metadata {
 
 // Raise it in each release that adds a stored field or mutation: an older server would ignore an
 // unknown field, and then lead or save a snapshot without it. All earlier versions are read.
-inline constexpr uint32_t kFormatVersion = 5;
+inline constexpr uint32_t kFormatVersion = 6;
 // The epoch that data servers are told for a deleted file.
 inline constexpr uint64_t kDeletedEpoch = UINT64_MAX;
 
@@ -118,7 +118,8 @@ struct File {
   uint64_t permissions_number = 0;   // See pb::LastPermissions.
   LayoutId only_writer_id = 0;
   uint32_t open_transaction_count = 0;
-  uint32_t execution_count = 0;  // Of layouts with `is_executing`.
+  uint32_t silent_writer_count = 0;  // Of the layouts with `may_write` of silent clients.
+  uint32_t execution_count = 0;      // Of layouts with `is_executing`.
   uint32_t lost_transaction_count = 0;
   RangeSet lost_ranges;                                   // Not empty if the file is incomplete.
   ClusterTime truncate_time = 0;                          // Of the last truncate to 0.
@@ -164,6 +165,8 @@ struct Client {
   size_t lock_count = 0;
   uint64_t completed_below = 0;
   absl::btree_map<uint64_t, RequestOutcome> outcomes;  // By request id.
+
+  [[nodiscard]] bool is_silent() const { return identity.silence_time() != 0; }
 };
 
 struct SharedRing {

@@ -40,6 +40,7 @@ Status RecordApplier::add_layout(const stored::Layout& message) {
   if (layout.may_write && ++file->open_transaction_count == 1) {
     state_.writable_file_ids.insert(file->id);
   }
+  if (layout.may_write && client->is_silent()) ++file->silent_writer_count;
   if (layout.is_executing) ++file->execution_count;
   if (message.is_only_writer()) file->only_writer_id = layout.id;
   set_segments(*file, layout, SegmentSet::decode_segments(message.segments()));
@@ -97,9 +98,23 @@ Status RecordApplier::remove_layout(const stored::RemoveLayout& change) {
   }
   if (layout->is_executing) --file.execution_count;
   file.layout_ids.erase(layout_id);
-  state_.clients.at(layout->client_id).layout_ids.erase(layout_id);
+  Client& client = state_.clients.at(layout->client_id);
+  if (layout->may_write && client.is_silent()) --file.silent_writer_count;
+  client.layout_ids.erase(layout_id);
   state_.layouts.erase(layout_id);
   deletion_candidates_.push_back(file.id);
+  return {};
+}
+
+Status RecordApplier::set_client_silence(const stored::ClientSilence& change) {
+  ASSIGN_OR_RETURN(Client * client, get_client(change.client_id()));
+  const bool was_silent = client->is_silent();
+  client->identity.set_silence_time(change.silence_time());
+  client->identity.set_silence_next_id(client->is_silent() ? state_.next_id : 0);
+  if (client->is_silent() == was_silent) return {};
+  for (const Layout* layout : state_.prefetch_layouts(client->layout_ids)) {
+    if (layout->may_write) get_layout_file(*layout).silent_writer_count += was_silent ? -1 : 1;
+  }
   return {};
 }
 

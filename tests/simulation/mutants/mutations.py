@@ -44,12 +44,23 @@ MUTATIONS = {
     "grace_period": Mutation(
         [
             Edit(
-                "src/metadata/layout/lease_service.cpp",
-                ": term.get_ticket_horizon();",
-                ": term.get_time();",
+                "src/metadata/layout/lease_timers.cpp",
+                "term.state.clients) record_renewal(client_id);",
+                "term.state.clients) record_lease_end(client_id, 0s);",
             )
         ],
         "GRACE_PERIOD",
+    ),
+    # A client counts as silent, and so can be evicted, while its tickets are valid.
+    "silence_wait": Mutation(
+        [Edit("src/metadata/layout/lease_timers.cpp", "term_.get_ticket_horizon() -",
+              "term_.get_time() -")],
+        "SILENCE_WAIT",
+    ),
+    # A client that has renewed still counts as silent in the next term.
+    "silence_end": Mutation(
+        [Edit("src/metadata/layout/lease_service.cpp", "write_silence(client, 0);", "")],
+        "SILENCE_END",
     ),
     # Clients stamp in a new term while other writers may still use the old term's clock.
     "grace_stamp_rule": Mutation(

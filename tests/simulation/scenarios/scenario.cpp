@@ -7,15 +7,17 @@ Task<> forward_result(Task<Status> task, Promise<Status> promise) {
   promise.set_value(co_await task);
 }
 
-ClusterOptions make_cluster_options(Duration lease) {
+ClusterOptions make_cluster_options(Duration lease, Duration eviction_timeout) {
   ClusterOptions options;
   options.metadata.lease = lease;
+  options.metadata.eviction_timeout = eviction_timeout;
   return options;
 }
 
 }  // namespace
 
-Scenario::Scenario() : cluster(simulator, make_cluster_options(kLease)) {}
+Scenario::Scenario(Duration eviction_timeout)
+    : cluster(simulator, make_cluster_options(kLease, eviction_timeout)) {}
 
 void Scenario::SetUp() {
   ASSERT_THAT(cluster.wait_until_healthy(60s), is_ok());

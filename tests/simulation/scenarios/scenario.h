@@ -37,7 +37,7 @@ class Scenario : public testing::Test {
     }
   };
 
-  Scenario();
+  explicit Scenario(Duration eviction_timeout = kLease);
   void SetUp() override;
   void TearDown() override;
 

@@ -58,7 +58,7 @@ class ClusterFixture : public testing::Test {
   // Prints the CPU time that the active server takes during `step`. Returns that of each callback.
   std::vector<Duration> measure_step(std::string_view name, const std::function<void()>& step);
 
-  MetadataServerOptions options_;
+  MetadataServerOptions options_{.eviction_timeout = 0s};  // A lease ends with its tickets.
   simulation::Simulator simulator_{1};
   simulation::SimulatedNetwork network_{simulator_};
   simulation::SimulatedStore store_{simulator_};
