@@ -59,11 +59,12 @@ Result<std::vector<pb::DirectoryEntry>> BlockingSession::list_directory(const Cl
   }
 }
 
-Status BlockingSession::make_directory(const ClusterPath& path, uint32_t mode,
+Status BlockingSession::make_directory(const ClusterPath& path, uint32_t mode, uint32_t umask,
                                        const pb::StripingOptions& striping) {
   pb::MakeNode::Request request;
   *request.mutable_location() = path.location;
   request.set_mode(S_IFDIR | mode);
+  request.set_umask(umask);
   *request.mutable_striping() = striping;
   RETURN_IF_ERROR(call(path.text, request));
   return {};

@@ -76,7 +76,7 @@ class BlockingSession {
   Result<pb::Attributes> get_attributes(const ClusterPath& path);
   // Returns all entries, in name order.
   Result<std::vector<pb::DirectoryEntry>> list_directory(const ClusterPath& path);
-  Status make_directory(const ClusterPath& path, uint32_t mode,
+  Status make_directory(const ClusterPath& path, uint32_t mode, uint32_t umask = 0,
                         const pb::StripingOptions& striping = {});
   Status remove_entry(const ClusterPath& path, bool is_directory);
   Status rename_entry(const ClusterPath& source, const ClusterPath& target,

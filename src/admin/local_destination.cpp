@@ -3,7 +3,6 @@
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <fnmatch.h>
-#include <linux/limits.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
@@ -18,8 +17,6 @@ namespace leasefs::admin {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr const char* kAclAttribute = "system.posix_acl_access";
 
 bool is_on_procfs(int descriptor) {
   struct statfs file_system{};
@@ -135,17 +132,17 @@ Status LocalDestination::inherit_permissions() {
     const bool has_succeeded = ::fchown(descriptor, user_id.value_or(-1), group_id) == 0;
     return has_succeeded ? Status() : make_errno_error("keep the owner of");
   };
-  ASSIGN_OR_RETURN(const mode_t mode,
-                   inherit_owner({status.st_uid, status.st_gid, status.st_mode}, set_owner));
-  // With an ACL, the group bits of the mode are only its mask. The directory's default ACL has
-  // given the temporary file one that the destination may lack.
-  std::string acl(XATTR_SIZE_MAX, '\0');
-  const ssize_t size = ::lgetxattr((directory_->get_proc_path() / name_).c_str(), kAclAttribute,
-                                   acl.data(), acl.size());
-  if (size > 0 && ::fsetxattr(descriptor, kAclAttribute, acl.data(), size, 0) != 0) {
-    return make_errno_error("keep the ACL of");
+  ASSIGN_OR_RETURN(pb::Acl acl,
+                   read_local_acl(directory_->get_proc_path() / name_, status.st_mode));
+  ASSIGN_OR_RETURN(acl, inherit_owner({status.st_uid, status.st_gid, acl}, set_owner));
+  if (acl.has_group_rights()) {
+    const std::string bytes = encode_acl(acl);
+    const int result = ::fsetxattr(descriptor, kAccessAclAttribute, bytes.data(), bytes.size(), 0);
+    return result == 0 ? Status() : make_errno_error("keep the ACL of");
   }
-  if (size <= 0) ::fremovexattr(descriptor, kAclAttribute);
+  // The directory's default ACL may have given the temporary file one.
+  ::fremovexattr(descriptor, kAccessAclAttribute);
+  const mode_t mode = acl.mode();
   // A file system without modes, such as FAT, refuses any change.
   if (::fstat(descriptor, &status) == 0 && (status.st_mode & ALLPERMS) == mode) return {};
   return ::fchmod(descriptor, mode) == 0 ? Status() : make_errno_error("keep the mode of");

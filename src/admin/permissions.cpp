@@ -1,6 +1,8 @@
 #include "admin/permissions.h"
 
+#include <linux/limits.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 namespace leasefs::admin {
 namespace {
@@ -22,17 +24,33 @@ bool is_refused(const Status& status) {
 
 }  // namespace
 
-mode_t apply_umask(mode_t mode) {
-  return mode & ACCESSPERMS & ~kUmask;
+mode_t get_umask() {
+  return kUmask;
 }
 
-Result<mode_t> inherit_owner(const Permissions& replaced, const OwnerSetter& set_owner) {
-  const mode_t mode = replaced.mode & ACCESSPERMS;
+Result<pb::Acl> inherit_owner(const Permissions& replaced, const OwnerSetter& set_owner) {
+  pb::Acl acl = replaced.acl;
   Status status = set_owner(replaced.user_id, replaced.group_id);
   if (is_refused(status)) status = set_owner(std::nullopt, replaced.group_id);
-  if (!is_refused(status)) return status.map([mode] { return mode; });
-  const mode_t common_rights = mode & (mode >> 3) & S_IRWXO;
-  return (mode & S_IRWXU) | (common_rights << 3) | common_rights;
+  if (!is_refused(status)) return status.map([&acl] { return acl; });
+  const uint32_t common_rights = compute_common_rights(acl);
+  acl.set_mode((acl.mode() & ~S_IRWXO) | common_rights);
+  if (acl.has_group_rights()) {
+    acl.set_group_rights(common_rights);
+  } else {
+    acl.set_mode((acl.mode() & ~S_IRWXG) | (common_rights << 3));
+  }
+  return acl;
+}
+
+Result<pb::Acl> read_local_acl(const std::string& path, mode_t mode) {
+  std::string bytes(XATTR_SIZE_MAX, '\0');
+  const ssize_t size = ::getxattr(path.c_str(), kAccessAclAttribute, bytes.data(), bytes.size());
+  if (size >= 0) return decode_acl({bytes.data(), static_cast<size_t>(size)});
+  if (errno != ENODATA && errno != ENOTSUP) return make_system_error(errno, "read the ACL");
+  pb::Acl acl;
+  acl.set_mode(mode & ACCESSPERMS);
+  return acl;
 }
 
 }  // namespace leasefs::admin

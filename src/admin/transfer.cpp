@@ -172,12 +172,16 @@ Status inherit_permissions(BlockingSession& session, const ClusterPath& temporar
     request.set_group_id(group_id);
     return session.set_attributes(path, request);
   };
-  ASSIGN_OR_RETURN(
-      const mode_t mode,
-      inherit_owner({replaced->user_id(), replaced->group_id(), replaced->mode()}, set_owner));
-  pb::SetAttributes::Request request;
-  request.set_mode(mode);
-  return session.set_attributes(path, request);
+  const Permissions permissions{replaced->user_id(), replaced->group_id(),
+                                get_access_acl(*replaced)};
+  ASSIGN_OR_RETURN(const pb::Acl acl, inherit_owner(permissions, set_owner));
+  return session.set_extended_attribute(path, kAccessAclAttribute, encode_acl(acl));
+}
+
+// A new file gets no ACL from its source, so the mask must not become the rights of its group.
+Result<mode_t> select_new_mode(const system::FileDescriptor& source, mode_t source_mode) {
+  if (!S_ISREG(source_mode)) return DEFFILEMODE;
+  return read_local_acl(source.get_proc_path(), source_mode).map(compute_mode_without_acl);
 }
 
 }  // namespace
@@ -200,8 +204,9 @@ Result<TransferResult> upload_file(BlockingSession& session, const std::string& 
   request.set_write(true);
   request.set_create(true);
   request.set_must_create(true);
-  request.set_mode(destination.exists ? S_IRUSR | S_IWUSR
-                                      : apply_umask(is_regular ? attributes.st_mode : DEFFILEMODE));
+  ASSIGN_OR_RETURN(const mode_t mode, select_new_mode(source, attributes.st_mode));
+  request.set_mode(destination.exists ? S_IRUSR | S_IWUSR : mode);
+  request.set_umask(destination.exists ? 0 : get_umask());
   *request.mutable_striping() = striping;
   const ClusterPath temporary_path = make_sibling_path(destination, make_temporary_name());
   ASSIGN_OR_RETURN(const auto file, add_error_subject("create " + remote_path.text,
@@ -243,7 +248,8 @@ Result<TransferResult> download_file(BlockingSession& session, const ClusterPath
                       "zeros, run `leasefs accept-loss` first",
                       remote_path.text);
   }
-  ASSIGN_OR_RETURN(const auto destination, LocalDestination::open(local_path, attributes.mode()));
+  const mode_t mode = compute_mode_without_acl(get_access_acl(attributes));
+  ASSIGN_OR_RETURN(const auto destination, LocalDestination::open(local_path, mode));
   RETURN_IF_ERROR(receive_chunks(*file, attributes.size(),
                                  !destination->is_stream() && attributes.hole_bytes() > 0,
                                  *destination, local_path, observe));

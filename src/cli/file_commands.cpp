@@ -356,7 +356,7 @@ Status make_parent_directories(admin::BlockingSession& session, admin::ClusterPa
   for (const auto& name : names.parent_path().relative_path()) {
     path.location.set_path((ancestor /= name).native());
     const Status status =
-        session.make_directory(path, admin::apply_umask(ACCESSPERMS) | S_IWUSR | S_IXUSR);
+        session.make_directory(path, ACCESSPERMS, admin::get_umask() & ~(S_IWUSR | S_IXUSR));
     if (!has_error(status, ErrorCode::kExists)) RETURN_IF_ERROR(status);
   }
   return {};
@@ -368,7 +368,7 @@ Status make_directory(ClusterConnection& cluster, const FileOptions& options) {
                    cluster.resolve_path(options.path, FinalSymlink::kFollowToDirectory));
   ASSIGN_OR_RETURN(auto* session, cluster.get_session());
   if (options.is_recursive) RETURN_IF_ERROR(make_parent_directories(*session, path));
-  const Status status = session->make_directory(path, admin::apply_umask(ACCESSPERMS), striping);
+  const Status status = session->make_directory(path, ACCESSPERMS, admin::get_umask(), striping);
   // An existing directory would not get the requested striping.
   const bool may_exist = options.is_recursive && striping.ByteSizeLong() == 0;
   if (!may_exist || !has_error(status, ErrorCode::kExists) ||

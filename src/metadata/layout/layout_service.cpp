@@ -202,6 +202,7 @@ Result<LayoutId> LayoutService::create_file(const Caller& caller, const pb::Open
   }
   pb::MakeNode::Request creation;
   creation.set_mode(S_IFREG | (request.mode() & ALLPERMS));
+  creation.set_umask(request.umask());
   *creation.mutable_striping() = request.striping();
   stored::Record record;
   ASSIGN_OR_RETURN(const FileId file_id,

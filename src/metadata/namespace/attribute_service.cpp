@@ -11,6 +11,7 @@
 #include "metadata/quota/quota_checks.h"
 #include "metadata/restore/inventory.h"
 #include "metadata/restore/path_restriction.h"
+#include "protocol/acl.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -20,8 +21,8 @@ auto make_missing_attribute_error(const Inode& inode, const std::string& name) {
                     name);
 }
 
-// Applies the rules of Linux's namespaces. Access control lists would not be enforced, so the
-// namespace "system" is not supported.
+// Applies the rules of Linux's namespaces. The attributes of the namespace "system" are
+// not stored under their names.
 Status check_extended_access(const pb::Credentials& credentials, const Inode& inode,
                              const std::string& name, int access) {
   if (name.size() > kMaxNameLength || name.find('\0') != std::string::npos) {
@@ -182,6 +183,8 @@ Result<pb::GetExtendedAttributes::Reply> AttributeService::get_extended_attribut
   const bool is_incomplete = term_.state.incomplete_file_ids.contains(inode->get_id());
   if (!request.has_name()) {
     if (is_incomplete) reply.add_names(std::string(kIncompleteAttributeName));
+    if (inode->attributes.has_access_acl()) reply.add_names(kAccessAclAttribute);
+    if (inode->attributes.has_default_acl()) reply.add_names(kDefaultAclAttribute);
     for (const auto& [name, value] : inode->extended_attributes) {
       if (is_superuser(caller.credentials) || !name.starts_with("trusted.")) reply.add_names(name);
     }
@@ -189,6 +192,12 @@ Result<pb::GetExtendedAttributes::Reply> AttributeService::get_extended_attribut
   }
   if (request.name().starts_with(kSystemAttributePrefix)) {
     ASSIGN_OR_RETURN(*reply.mutable_value(), read_system_attribute(term_, *inode, request.name()));
+    return reply;
+  }
+  if (is_acl_attribute(request.name())) {
+    std::optional<std::string> value = encode_acl_attribute(inode->attributes, request.name());
+    if (!value) return make_missing_attribute_error(*inode, request.name());
+    reply.set_value(std::move(*value));
     return reply;
   }
   RETURN_IF_ERROR(check_extended_access(caller.credentials, *inode, request.name(), R_OK));
@@ -214,6 +223,15 @@ Result<pb::SetExtendedAttribute::Reply> AttributeService::set_extended_attribute
     ASSIGN_OR_RETURN(
         *record.add_mutations()->mutable_set_attributes(),
         change_system_attribute(term_.state, servers_, caller.credentials, *inode, request));
+    sessions_.write_outcome(caller, std::move(record));
+    return {};
+  }
+  if (is_acl_attribute(request.name())) {
+    ASSIGN_OR_RETURN(auto attributes, change_acl(caller.credentials, *inode, request));
+    if (count_acl_bytes(attributes) > count_acl_bytes(inode->attributes)) {
+      RETURN_IF_ERROR(check_metadata_space(term_));
+    }
+    *record.add_mutations()->mutable_set_attributes() = std::move(attributes);
     sessions_.write_outcome(caller, std::move(record));
     return {};
   }

@@ -117,6 +117,8 @@ pb::Attributes encode_attributes(const State& state, const Inode& inode) {
   attributes.set_modify_time_ns(source.modify_time_ns());
   attributes.set_change_time_ns(source.change_time_ns());
   attributes.set_device(source.device());
+  if (source.has_access_acl()) *attributes.mutable_access_acl() = source.access_acl();
+  if (source.has_default_acl()) *attributes.mutable_default_acl() = source.default_acl();
   if (inode.is_symlink()) {
     attributes.set_symlink_target(source.symlink_target());
     attributes.set_size(source.symlink_target().size());
