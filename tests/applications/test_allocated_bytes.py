@@ -10,11 +10,9 @@ from pathlib import Path
 
 import pytest
 
-from support.build import BINARY
 from support.cluster import Cluster
 from support.loop_disk import limit_disk_sizes
 from support.processes import wait_until
-from support.releases import get_release_binary
 
 MIB = 1 << 20
 StartCluster = Callable[..., Cluster]
@@ -40,17 +38,11 @@ def store_file(path: Path, data: bytes) -> None:
             mapping.flush()
 
 
-@pytest.mark.parametrize("has_quota, old_component", [
-    (False, None), (True, None), (True, "writer"), (True, "servers")])
+@pytest.mark.parametrize("has_quota", [False, True])
 def test_archive_has_a_file_that_was_rewritten_under_a_quota(
-        start_cluster: StartCluster, has_quota: bool, old_component: str | None) -> None:
-    def get_binary(component: str) -> Path:
-        return get_release_binary("8280f62") if component == old_component else BINARY
-
-    cluster = start_cluster(data_servers=2, metadata_servers=1, binary=get_binary("servers"))
-    cluster.binary = get_binary("writer")
+        start_cluster: StartCluster, has_quota: bool) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
     path = cluster.mount().path / "project/file"
-    cluster.binary = BINARY
     other_path = cluster.mount().path / "project/file"
     path.parent.mkdir()
     if has_quota:

@@ -18,9 +18,8 @@ from applications.marks import needs_shared_mappings
 from applications.system_calls import expect_error, open_descriptor
 from applications.test_unchecked_writes import (get_attributes, lose_write,
                                                 wait_for_lost_transaction)
-from support.build import BINARY, LIBRARY_BUILD_DIRECTORY
+from support.build import LIBRARY_BUILD_DIRECTORY
 from support.processes import pause_process
-from support.releases import FIRST_RELEASE, get_release_binary
 from support.users import needs_root
 
 OLD_CONTENT = b"old checkpoint"
@@ -196,18 +195,3 @@ def test_library_handle_outlives_the_lost_lock_of_another_handle(machines: Machi
             client, f"assert library.leasefs_pread(holder, buffer, 3, zero) == -{errno.EIO}",
             "assert library.leasefs_pread(reader, buffer, 3, zero) == 3",
             "assert library.leasefs_close(reader) == 0")
-
-
-def test_mount_of_the_first_release_saves_and_reads_no_zeros(machines: Machines) -> None:
-    machines.cluster.binary = get_release_binary(FIRST_RELEASE)
-    old_mount = machines.cluster.mount()
-    machines.cluster.binary = BINARY
-    root = machines.paths[1]
-    write_bytes_at(root / "marked", 4, b"tail")
-    lose_write(machines, "marked", 0, "LOST")
-    with expect_error(errno.EIO):
-        (old_mount.path / "marked").read_bytes()
-    machines.mounts[0], machines.paths[0] = old_mount, old_mount.path
-    lose_write(machines, "new", 0, "LOST")
-    with expect_error(errno.EIO):
-        os.rename(root / "new", root / "state")

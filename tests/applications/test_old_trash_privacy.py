@@ -4,10 +4,8 @@ from collections.abc import Callable
 
 import pytest
 
-from applications.sharing import fail_over
 from applications.test_trash_directories import start_trash_cluster
 from applications.test_undelete_selection import run_script
-from support.build import BINARY
 from support.cluster import Cluster
 from support.releases import get_release_binary
 from support.users import needs_root, run_as_user
@@ -28,7 +26,6 @@ def test_undelete_of_an_old_entry_exposes_nothing(
     run_script(2000, root, f"""
         umask 022; mkdir next; mkdir -m 700 run; {creation} run/entry
         rm run/entry; mv run previous; mv next run; {last_command}""")
-    cluster.binary = BINARY
-    fail_over(cluster)
+    cluster.upgrade()
     cluster.run_command("undelete", "/run", check=False)
     assert run_as_user(2002, reader, root / "run/entry").returncode != 0

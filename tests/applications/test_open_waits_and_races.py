@@ -12,8 +12,7 @@ from collections.abc import Callable
 import pytest
 
 from applications.contention import repeat_for
-from applications.interpreter import (execute_line, execute_successfully, send_line,
-                                      start_interpreter)
+from applications.interpreter import execute_successfully, send_line, start_interpreter
 from applications.machines import Machines
 from applications.marks import needs_shared_mappings
 from applications.system_calls import open_descriptor, start_script
@@ -21,12 +20,10 @@ from applications.test_lost_checkpoints import write_bytes_at
 from applications.test_mapped_stores import UnreadablePageError, map_and_append, store_or_fail
 from applications.test_mount_shutdown import FILE_COUNT, MNT_FORCE
 from applications.test_signals import EXIT_TIMEOUT, pause_servers
-from applications.test_unchecked_writes import lose_write
-from support.build import BINARY, LIBRARY_BUILD_DIRECTORY
+from support.build import LIBRARY_BUILD_DIRECTORY
 from support.cluster import Cluster
 from support.kernel import HAS_MAPPING_QUERY
 from support.processes import wait_until
-from support.releases import FIRST_RELEASE, get_release_binary
 from support.users import needs_root
 
 RACE_DURATION = 5
@@ -103,20 +100,6 @@ def test_signal_ends_a_wait_for_a_write_back(start_cluster: Callable[..., Cluste
                              "mapping[:] = b'new'")
         with pause_servers(cluster, "mds", "ds"):
             assert kill_during_call(writer, "mapping.flush()")
-
-
-@expect_failure("a mount of 0.1.0 does not know lost ranges")
-def test_earlier_descriptor_on_a_mount_of_the_first_release_reads_no_zeros(
-        start_cluster: Callable[..., Cluster]) -> None:
-    machines = Machines(start_cluster(lease="3s"), 2)
-    machines.cluster.binary = get_release_binary(FIRST_RELEASE)
-    old_mount = machines.cluster.mount()
-    machines.cluster.binary = BINARY
-    write_bytes_at(machines.paths[1] / "file", 4, b"tail")
-    with start_interpreter(old_mount.path / "file") as reader:
-        execute_successfully(reader, "pass")
-        lose_write(machines, "file", 0, "LOST")
-        assert execute_line(reader, "os.pread(descriptor, 4, 0)") == "EIO"
 
 
 @needs_root

@@ -7,10 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from applications.sharing import MIB, fail_over, get_usage
+from applications.sharing import MIB, get_usage
 from applications.test_quota_limits import create_quota_directory
 from applications.test_undelete_selection import run_script
-from support.build import BINARY
 from support.cluster import Cluster
 from support.releases import RELEASES, get_release_binary
 from support.users import expect_command_error, needs_root, run_as_user
@@ -80,8 +79,7 @@ def upgrade_with_changed_directories(start_cluster: Callable[..., Cluster]) -> t
         rm -r owner/file partial rotated/file; mv rotated previous; mv next rotated""")
     os.chown(root / "owner", 2001, 2001)
     cluster.run_command("undelete", "/partial/first")
-    cluster.binary = BINARY
-    fail_over(cluster)
+    cluster.upgrade()
     return cluster, root
 
 
@@ -119,8 +117,7 @@ def test_entries_of_the_previous_release_keep_their_modes_in_identified_director
     if is_changed:
         for path in ("home/new", "home/run/new"):
             (root / path).mkdir()
-    cluster.binary = BINARY
-    fail_over(cluster)
+    cluster.upgrade()
     report = cluster.run_json_command("undelete", "/home/run")
     assert report["restored_count"] == 7
     top_paths = [f"/home/run/{name}" for name in ("first", "second", "tree")]

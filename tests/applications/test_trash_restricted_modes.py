@@ -5,11 +5,9 @@ from pathlib import Path
 
 import pytest
 
-from applications.sharing import fail_over
 from applications.test_trash_directories import start_trash_cluster
 from applications.test_undelete_selection import run_script
 from cluster.test_restore_lost_evidence import mark_xfail
-from support.build import BINARY
 from support.cluster import Cluster
 from support.releases import get_release_binary
 from support.users import KeyHolder, needs_root, run_as_user
@@ -22,8 +20,7 @@ def delete_shared_tree(cluster: Cluster, is_upgraded: bool) -> Path:
     run_script(2000, root, "umask 0; mkdir -p project/run; echo saved > project/run/file")
     run_script(2001, root, "rm -r project/run; touch new project/new")
     if is_upgraded:
-        cluster.binary = BINARY
-        fail_over(cluster)
+        cluster.upgrade()
     return root
 
 
@@ -60,8 +57,7 @@ def test_directory_that_is_undeleted_to_the_path_exposes_no_entry(
     run_script(2000, root, """
         umask 022; mkdir -p public/run; mkdir -m 700 run; echo private > run/file
         rm -r run/file public/run; mv run previous""")
-    cluster.binary = BINARY
-    fail_over(cluster)
+    cluster.upgrade()
     if replacement == "mkdir":
         run_script(2000, root, "mkdir -m 755 run")
     else:

@@ -6,8 +6,6 @@ from pathlib import Path
 
 import pytest
 
-from applications.sharing import fail_over
-from support.build import BINARY
 from support.cluster import Cluster
 from support.releases import RELEASES, get_release_binary
 from support.users import expect_command_error, needs_root, run_as_user
@@ -169,8 +167,7 @@ def test_entries_of_the_previous_release_stay_restorable_and_private(start_clust
         mkdir kept; echo public > kept/file
         rm -r removed renamed/file intact kept/file; mv renamed other""")
     run_script(2002, root, "mkdir removed renamed; rmdir removed; mkdir removed")
-    cluster.binary = BINARY
-    fail_over(cluster)
+    cluster.upgrade()
     for name in ("removed", "renamed"):
         expect_command_error(cluster, "another owner or a wider mode", "undelete", f"/{name}")
         cluster.run_command("undelete", f"/{name}/file", "--to", f"/{name}.file")

@@ -7,10 +7,8 @@ import numpy
 import pytest
 
 from cluster.workloads import MIB, ExpectedFiles, assert_same_bytes, run_benchmark
-from support.build import BINARY
 from support.metrics import fetch_metrics
 from support.processes import wait_until
-from support.releases import FIRST_RELEASE, get_release_binary
 
 FILE_SIZE = 12 * MIB
 
@@ -106,33 +104,3 @@ def test_benchmark_verifies_a_data_file(cluster, work_directory, pattern):
     ratio = sum_metric(cluster, "original_written_bytes") / sum_metric(cluster, "written_bytes")
     assert 1.7 < ratio < 3, "repetitions of the file must gain nothing"
     assert result["stored_bytes"] == pytest.approx(result["size_bytes"] / ratio, rel=0.25)
-
-
-def test_previous_release_gets_only_original_bytes(start_cluster, work_directory):
-    previous_binary = get_release_binary(FIRST_RELEASE)
-    cluster = start_cluster(data_servers=4, binary=previous_binary)
-    cluster.binary = BINARY
-    for node in [*cluster.list_nodes("mds"), "ds0", "ds1", "ds2"]:
-        cluster.stop_node(node)
-        cluster.start_node(node)
-        cluster.wait_until_healthy()
-    cluster.run_command("mkdir", "/model", "--compression", "always")
-    files = write_compressed_files(cluster, 3)
-    assert fetch_metrics(cluster, "ds0")["leasefs_data_written_bytes_total"] \
-        < fetch_metrics(cluster, "ds0")["leasefs_data_original_written_bytes_total"]
-    for node in ("ds0", "ds1"):  # The remaining old server then holds every stripe.
-        cluster.run_command("drain", "--wait", node)
-    cluster.run_command("scrub", "--wait")
-    for node in ("ds2", "ds3"):
-        cluster.binary = BINARY if node == "ds2" else previous_binary
-        cluster.kill_nodes(node)
-        for path, content in files.contents.items():
-            cluster.run_command("get", path, work_directory / "output", binary=previous_binary)
-            assert_same_bytes((work_directory / "output").read_bytes(), content, path)
-        cluster.start_node(node)
-        cluster.wait_until_healthy()
-
-    cluster.stop_node("ds2")
-    result = cluster.run_command("data-server", "--config", cluster.directory / "ds2/config.toml",
-                                 binary=previous_binary, check=False, timeout=60)
-    assert "format version 2 is not supported" in result.stderr

@@ -46,8 +46,7 @@ class Report:
         return "\n".join(lines)
 
 
-def check_history(operations, process_count=1, includes_previous_release=False,
-                  previous_mount_ids=()):
+def check_history(operations, process_count=1):
     evictions = {}
     operations_by_path = collections.defaultdict(list)
     for operation in operations:
@@ -59,8 +58,7 @@ def check_history(operations, process_count=1, includes_previous_release=False,
     healthy_periods = [operation for operation in operations
                        if operation.kind == "healthy" and operation.is_successful]
     arguments = (operations_by_path.values(), itertools.repeat(evictions),
-                 itertools.repeat(healthy_periods),
-                 itertools.repeat(includes_previous_release), itertools.repeat(previous_mount_ids))
+                 itertools.repeat(healthy_periods))
     if process_count == 1:
         results = list(map(_check_file, *arguments))
     else:
@@ -78,11 +76,9 @@ def list_existing_paths(operations):
     return opened_paths - {operation.path for operation in operations if operation.kind == "unlink"}
 
 
-def _check_file(operations, evictions, healthy_periods, includes_previous_release,
-                previous_mount_ids):
+def _check_file(operations, evictions, healthy_periods):
     operations = split_vectored_calls(shorten_stopped_reads(cut_at_unlink(operations)))
-    history = FileHistory(list(operations), evictions, healthy_periods, includes_previous_release,
-                          previous_mount_ids)
+    history = FileHistory(list(operations), evictions, healthy_periods)
     return [violation for check_rule in FILE_RULES
             for violation in itertools.islice(check_rule(history), MAX_VIOLATIONS_PER_RULE)]
 

@@ -17,7 +17,6 @@ import collections
 import math
 
 COMMIT_KINDS = ("sync", "unlock", "truncate", "close")
-REFRESH_KINDS = ("sync", "lock", "fstat")
 # docs/posix.md: a mount commits after this time without a write, or at this age of a write.
 MAX_IDLE_TIME_NS = 10**9
 MAX_WRITE_AGE_NS = 15 * 10**9
@@ -28,14 +27,9 @@ class FileHistory:
     """`evictions` maps a client id to the time by which its lease had certainly ended.
 
     No fault lasts into one of the `healthy_periods`.
-
-    With `includes_previous_release`, the rules of that release apply: a read-only handle need not
-    see later commits, and a truncate that does not shrink need not affect uncommitted writes.
-    For the mounts in `previous_mount_ids`, the kernel answers SEEK_DATA from the committed size.
     """
 
-    def __init__(self, operations, evictions, healthy_periods=(), includes_previous_release=False,
-                 previous_mount_ids=()):
+    def __init__(self, operations, evictions, healthy_periods=()):
         self.operations = operations
         self.writes = {write.id: write for write in self.select("write", "append")}
         self.reads = [read for read in self.select("read") if read.is_successful]
@@ -62,12 +56,10 @@ class FileHistory:
             _assign_age_deadlines(descriptor_operations, healthy_periods)
         self._apply_exclusive_layouts()
         for handle_operations in self.handles.values():
-            _assign_views(handle_operations, includes_previous_release, previous_mount_ids)
+            _assign_views(handle_operations)
             _assign_order(handle_operations)
         self.committed_writes = [write for write in self.writes.values()
                                  if write.committed_by < math.inf and write.offset is not None]
-        for truncate in self.truncates:
-            truncate.affects_all_writes = not includes_previous_release or self._is_shrink(truncate)
 
     def select(self, *kinds):
         return [operation for operation in self.operations if operation.kind in kinds]
@@ -107,18 +99,10 @@ class FileHistory:
             if write.handle == truncate.handle:
                 return write.is_successful and write.id < truncate.id
             return (write.committed_by < truncate.start or precedes_locally(write, truncate)
-                    or (truncate.affects_all_writes and write.end < truncate.start))
+                    or write.end < truncate.start)
 
         return any(truncate.end < view_time and truncate.size <= offset and precedes(truncate)
                    for truncate in self.truncates)
-
-    def _is_shrink(self, truncate):
-        last_rival_end = max(
-            (other.end for other in self.truncates if other is not truncate
-             and other.size <= truncate.size and other.start <= truncate.end), default=-math.inf)
-        return any(last_rival_end < write.start and write.committed_by < truncate.start
-                   and write.offset + write.length > truncate.size
-                   for write in self.committed_writes)
 
     def _apply_reads(self):
         """Reads return only committed bytes, and those of their own descriptor."""
@@ -235,19 +219,14 @@ def _assign_order(handle_operations):
             write.ordered_by = write.committed_by if is_ordered_at_commit else write.end
 
 
-def _assign_views(handle_operations, includes_previous_release, previous_mount_ids):
+def _assign_views(handle_operations):
     opening = handle_operations[0]
-    view_time = mapping_time = opening.start
+    mapping_time = opening.start
     for operation in handle_operations:
-        if operation.kind in REFRESH_KINDS and operation.is_successful:
-            view_time = operation.start
         if operation.kind in ("map", "lock") and operation.is_successful:
             mapping_time = operation.start
         elif operation.kind == "read" and operation.is_mapped:
             operation.view_time = mapping_time
         elif operation.kind == "read":
             operation.is_writable = "w" in opening.access
-            may_be_stale = includes_previous_release and not operation.is_writable
-            operation.view_time = view_time if may_be_stale else operation.start
-            if operation.is_hole and operation.instance_id in previous_mount_ids:
-                operation.is_writable = False
+            operation.view_time = operation.start

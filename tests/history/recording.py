@@ -126,7 +126,7 @@ class Recording:
         with self.log.record_operation("healthy"):
             time.sleep(HEALTHY_DURATION)
 
-    def finish_history(self, includes_previous_release=False, previous_mount_ids=()):
+    def finish_history(self):
         """Stops the recorders and returns the checker's report, which has no violations."""
         self.wait_for_transfers()
         for process, _ in self.clients.values():
@@ -135,8 +135,7 @@ class Recording:
             self._wait_for_exit(name, 0)
         self._read_back_files()
         operations = load_operations([self._output])
-        report = checker.check_history(operations, min(CORE_COUNT, 8), includes_previous_release,
-                                       previous_mount_ids)
+        report = checker.check_history(operations, min(CORE_COUNT, 8))
         print(report.format_text())
         assert not report.violations, report.format_text()
         for kind in self._required_coverage:

@@ -15,30 +15,14 @@ from history.scenarios.builder import PATH, SCENARIOS, HistoryBuilder
 
 
 @pytest.mark.parametrize("is_wrong", [False, True])
-def test_read_only_handle_of_the_previous_release_may_lag_but_not_go_back(is_wrong):
+def test_mapped_reader_may_lag_but_not_go_back(is_wrong):
     history = HistoryBuilder()
     old_id = history.save()
     handle = history.open("r")
     new_id = history.save()
     for write_id in (new_id, old_id) if is_wrong else (old_id, new_id):
-        history.read(write_id, handle=handle)
-    report = check_history(history.operations, includes_previous_release=True)
-    assert {rule for rule, _ in report.violations} == ({"monotonic-read"} if is_wrong else set())
-
-
-@pytest.mark.parametrize("instance_id, is_hole, expected_rules", [
-    ("previous", True, set()), ("previous", False, {"writable-read"}),
-    ("current", True, {"writable-read"})])
-def test_only_seek_data_on_a_previous_mount_may_miss_uncommitted_writes(
-        instance_id: str, is_hole: bool, expected_rules: set[str]) -> None:
-    history = HistoryBuilder()
-    writer = history.open("w")
-    history.write(writer)
-    history.read(handle=history.open("rw", instance_id=instance_id), is_hole=is_hole)
-    history.add("close", writer)
-    report = check_history(history.operations, includes_previous_release=True,
-                           previous_mount_ids={"previous"})
-    assert {rule for rule, _ in report.violations} == expected_rules
+        history.read(write_id, handle=handle, is_mapped=True)
+    assert history.find_broken_rules() == ({"monotonic-read"} if is_wrong else set())
 
 
 @pytest.mark.parametrize(("scenario", "rule"), SCENARIOS)

@@ -194,6 +194,18 @@ class Cluster:
             self.kill_nodes(*self.list_nodes())
             self.start_all_nodes()
 
+    def upgrade(self):
+        """Follows "Upgrading" in CHANGELOG.md. Each mount returns at its path, without options."""
+        mounts = [mount for mount in self._mounts if mount.process.poll() is None]
+        for mount in mounts:
+            mount.unmount()
+        self.run_command("cluster", "down", "--dir", self.directory)
+        self.binary = BINARY
+        self.start_all_nodes()
+        self.wait_until_healthy()
+        for mount in mounts:
+            self.mount(name=mount.path.name.removeprefix(f"{self.directory.name}-"))
+
     def start_node(self, node):
         """Restarts a node, or adds a data server."""
         self._stopped_nodes.discard(node)

@@ -6,8 +6,7 @@ import pytest
 
 from support.build import BINARY, REPOSITORY
 
-FIRST_RELEASE = "abdb37c"
-RELEASES = (FIRST_RELEASE, "8280f62")
+RELEASES = ("abdb37c", "8280f62", "071fcf7")
 
 
 def get_release_binary(commit: str) -> Path:
