@@ -16,7 +16,10 @@ void HeldLocks::apply_lock(FileId file_id, const pb::FileLock& lock) {
   SegmentSet& ranges = locked_ranges_[key];
   if (lock.type() == pb::LOCK_TYPE_UNLOCKED) {
     ranges.lower_iomode(range, pb::IOMODE_NONE);
+  } else if (lock.type() == pb::LOCK_TYPE_EXCLUSIVE) {
+    ranges.raise_iomode(range, pb::IOMODE_EXCLUSIVE);
   } else {
+    ranges.lower_iomode(range, pb::IOMODE_READ);
     ranges.raise_iomode(range, pb::IOMODE_READ);
   }
   if (ranges.get_segments().empty()) locked_ranges_.erase(key);
@@ -28,12 +31,13 @@ bool HeldLocks::has_locks(FileId file_id, const pb::FileLock& lock) const {
 
 std::map<FileId, std::set<uint64_t>> HeldLocks::clear_locks() {
   std::map<FileId, std::set<uint64_t>> owners;
-  if (!locked_ranges_.empty()) ++loss_count_;
+  const uint64_t next_loss_count = loss_count_ + 1;
   for (const auto& [key, ranges] : std::exchange(locked_ranges_, {})) {
     owners[std::get<0>(key)].insert(std::get<1>(key));
-    LostLock& lost_lock = lost_locks_[key];
-    lost_lock.loss_count = loss_count_;
     for (const auto& segment : ranges.get_segments()) {
+      if (segment.iomode != pb::IOMODE_EXCLUSIVE) continue;
+      LostLock& lost_lock = lost_locks_[key];
+      lost_lock.loss_count = loss_count_ = next_loss_count;
       lost_lock.ranges.raise_iomode(segment.range, pb::IOMODE_READ);
     }
   }

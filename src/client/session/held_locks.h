@@ -1,5 +1,5 @@
-// The fcntl and flock locks that a Session may hold under its current lease, and those that ended
-// with an earlier one and that their owners have not released.
+// The fcntl and flock locks that a Session may hold under its current lease, and the exclusive ones
+// that ended with an earlier lease and that their owners have not released.
 #pragma once
 
 #include <map>
@@ -17,7 +17,8 @@ class HeldLocks {
   void apply_lock(FileId file_id, const pb::FileLock& lock);
   // True if the owner of `lock` holds any lock of the same kind on the file.
   [[nodiscard]] bool has_locks(FileId file_id, const pb::FileLock& lock) const;
-  // Marks every lock as lost, and returns the owners that had any, by file.
+  // Forgets every lock, and returns the owners that had any, by file. The exclusive ones count as
+  // lost: only they can protect changes of other files.
   std::map<FileId, std::set<uint64_t>> clear_locks();
   // Records that the owner of `unlock` no longer relies on its lost locks in that range.
   void release_lost_locks(FileId file_id, const pb::FileLock& unlock);
@@ -34,7 +35,7 @@ class HeldLocks {
     uint64_t loss_count = 0;
   };
 
-  std::map<Key, SegmentSet> locked_ranges_;
+  std::map<Key, SegmentSet> locked_ranges_;  // IOMODE_EXCLUSIVE or, if shared, IOMODE_READ.
   std::map<Key, LostLock> lost_locks_;
   uint64_t loss_count_ = 0;
 };
