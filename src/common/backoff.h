@@ -28,9 +28,10 @@ class Backoff {
   void reset_delay() { delay_ = first_delay_; }
   void restart_timeout() { start_time_ = runtime_->get_time(); }
   [[nodiscard]] bool has_started() const { return start_time_.has_value(); }
-  [[nodiscard]] bool has_timed_out() const {
-    return start_time_ && runtime_->get_time() - *start_time_ >= timeout_;
+  [[nodiscard]] Duration get_elapsed_time() const {
+    return start_time_ ? runtime_->get_time() - *start_time_ : Duration();
   }
+  [[nodiscard]] bool has_timed_out() const { return start_time_ && get_elapsed_time() >= timeout_; }
 
  private:
   Runtime* runtime_;

@@ -96,6 +96,7 @@ void MetadataLink::reconnect() {
 
 MetadataLink::Attempts MetadataLink::start_attempts(Duration timeout) const {
   return {.timeout = timeout,
+          .start_time = runtime_.get_time(),
           .deadline = timeout == kNoTimeout ? LocalTime::max() : runtime_.get_time() + timeout,
           .backoff = Backoff(runtime_, kMinRetryDelay, kMaxRetryDelay)};
 }
@@ -114,20 +115,20 @@ ClusterTime MetadataLink::get_send_time(Attempts& attempts, bool is_resend) {
 
 Task<Result<ChannelPointer>> MetadataLink::wait_for_channel(Attempts& attempts) {
   while (!get_channel()) {
-    std::string causes;
     size_t refusal_count = 0;
     for (const auto& [address, error] : connect_errors_) {
       if (error.code == ErrorCode::kAccessDenied)
         co_return tl::unexpected(error);  // A revoked key.
-      causes += fmt::format("; {}", error.message);
       if (error.code == ErrorCode::kUnauthenticated) ++refusal_count;
     }
     if (refusal_count >= options_.addresses.size()) {
       co_return make_error(ErrorCode::kUnauthenticated,
-                           "each metadata server refused the connection{}", causes);
+                           "each metadata server refused the connection{}",
+                           describe_connect_errors());
     }
     if (get_remaining_time(attempts) == 0ns) {
-      co_return make_error(ErrorCode::kTimeout, "timeout: no active metadata server{}", causes);
+      co_return make_error(ErrorCode::kTimeout, "timeout: no active metadata server{}",
+                           describe_connect_errors());
     }
     co_await established_.wait(get_remaining_time(attempts));
   }
@@ -163,8 +164,30 @@ Task<> MetadataLink::maintain_channel() {
     } else {
       start_search(true);
     }
+    report_longest_wait();
     co_await link_changed_.wait(kWatchInterval);
   }
+}
+
+std::string MetadataLink::describe_connect_errors() const {
+  std::string causes;
+  for (const auto& [address, error] : connect_errors_) causes += "; " + error.message;
+  return causes;
+}
+
+void MetadataLink::report_longest_wait() const {
+  if (!options_.on_wait || pending_calls_.empty()) return;
+  const Attempts& call = *pending_calls_.front();
+  std::string cause = call.last_cause;
+  if (!get_channel()) {
+    cause = "no server is active" + describe_connect_errors();
+  } else if (cause.empty() ||
+             runtime_.get_time() - channel_->get_last_receive_time() >= kReplaceDelay) {
+    cause =
+        fmt::format("no reply from {}{}", channel_->get_peer().address, describe_connect_errors());
+  }
+  options_.on_wait(runtime_.get_time() - call.start_time,
+                   fmt::format("{}: {}", call.method_name, cause));
 }
 
 void MetadataLink::adopt_candidate() {

@@ -1,6 +1,9 @@
 // A channel to whichever metadata server is active, and the cluster clock that it provides.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
+#include <list>
 #include <set>
 
 #include "common/backoff.h"
@@ -25,6 +28,8 @@ class MetadataLink {
     // Runs on each new channel before any other call, once the clock knows `term`; may be empty.
     // On an error the link closes the channel and tries again.
     std::function<Task<Status>(ChannelPointer channel, uint64_t term)> on_connect;
+    // Runs periodically while a call is pending, with its duration and the reason; may be empty.
+    std::function<void(Duration duration, const std::string& cause)> on_wait;
   };
   struct TermProbes {
     uint64_t answered_probe_number = 0;
@@ -44,6 +49,9 @@ class MetadataLink {
   Task<Result<typename M::Reply>> call(typename M::Request request, Duration timeout,
                                        Precondition* precondition = nullptr) {
     Attempts attempts = start_attempts(timeout);
+    attempts.method_name = M::descriptor()->name();
+    const auto position = pending_calls_.insert(pending_calls_.end(), &attempts);
+    const absl::Cleanup on_exit = [&] { pending_calls_.erase(position); };
     for (bool is_resend = false;; is_resend = true) {
       CO_ASSIGN_OR_RETURN(ChannelPointer channel, co_await wait_for_channel(attempts));
       CO_RETURN_IF_ERROR(check_precondition(precondition, is_resend));
@@ -92,8 +100,10 @@ class MetadataLink {
  private:
   struct Attempts {
     Duration timeout;
+    LocalTime start_time;
     LocalTime deadline;
     Backoff backoff;
+    std::string_view method_name;
     std::string last_cause;
     std::optional<ClusterTime> send_time;  // Of a transmission that may have taken effect.
   };
@@ -109,6 +119,8 @@ class MetadataLink {
   Task<Status> prepare_retry(Attempts& attempts, ChannelPointer channel, Error error);
 
   Task<> maintain_channel();
+  [[nodiscard]] std::string describe_connect_errors() const;
+  void report_longest_wait() const;
   void adopt_candidate();
   void watch_channel();
   void start_search(bool include_current_server);
@@ -127,6 +139,7 @@ class MetadataLink {
   uint32_t client_count_ = 0;
   ChannelPointer channel_;
   bool is_established_ = false;
+  std::list<const Attempts*> pending_calls_;  // The oldest first.
   std::optional<Candidate> candidate_;
   std::map<std::string, Error> connect_errors_;
   LocalTime last_probe_time_;

@@ -32,6 +32,7 @@ Task<Result<uint64_t>> read_atomically(Layout& layout, std::span<const ReadPiece
     const uint64_t epoch = layout.get_epoch();
     const LocalTime start_time = runtime.get_time();
     CO_ASSIGN_OR_RETURN(const uint64_t byte_count, co_await read());
+    const bool was_held = hold.has_value();
     hold.reset();
     // A truncate changes the epoch. A READ after it finds zeros where the earlier view has data.
     if ((view.get_change_count() == change_count && !view.has_observed_later_version()) ||
@@ -42,7 +43,8 @@ Task<Result<uint64_t>> read_atomically(Layout& layout, std::span<const ReadPiece
     if (!first_conflict_time) {
       first_conflict_time = now;
       CO_RETURN_IF_ERROR(co_await layout.refresh());
-    } else if (now - *first_conflict_time < layout.get_operation_timeout()) {
+    } else if (!was_held || layout.waits_through_outages() ||
+               now - *first_conflict_time < layout.get_operation_timeout()) {
       CO_RETURN_IF_ERROR(
           co_await layout.refresh(kMinHoldDuration + kHoldToAttemptRatio * (now - start_time)));
       hold.emplace(layout);

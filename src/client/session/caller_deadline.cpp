@@ -11,11 +11,12 @@ constexpr Duration kMaxHoldDuration = 30s;
 }  // namespace
 
 CallerDeadline::CallerDeadline(Runtime& runtime, rpc::MetadataLink& link,
-                               Precondition* precondition, Duration operation_timeout)
+                               Precondition* precondition, const SessionOptions& options)
     : runtime_(runtime),
       link_(link),
       precondition_(precondition),
-      end_time_(runtime.get_time() + operation_timeout),
+      options_(options),
+      end_time_(runtime.get_time() + options.operation_timeout),
       hold_duration_(kFirstHoldDuration) {}
 
 ClusterTime CallerDeadline::start_attempt() {
@@ -30,6 +31,7 @@ ClusterTime CallerDeadline::start_attempt() {
 
 Status CallerDeadline::prepare_retry(const Error& refusal) {
   const LocalTime now = runtime_.get_time();
+  if (options_.waits_through_outages) end_time_ = now + options_.operation_timeout;
   if (now >= end_time_) return make_error(ErrorCode::kTimeout, "timeout: {}", refusal.message);
   is_retry_ = true;
   hold_duration_ = std::min(

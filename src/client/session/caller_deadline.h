@@ -2,6 +2,7 @@
 // journal/bugs/late-request-of-killed-caller.md.
 #pragma once
 
+#include "client/session/session.h"
 #include "rpc/metadata_link.h"
 
 namespace leasefs::client {
@@ -12,17 +13,18 @@ class CallerDeadline {
  public:
   // `precondition` may be null. Unless it holds the caller, only the first deadline is certain.
   CallerDeadline(Runtime& runtime, rpc::MetadataLink& link, Precondition* precondition,
-                 Duration operation_timeout);
+                 const SessionOptions& options);
 
   // Holds the caller until the returned deadline.
   ClusterTime start_attempt();
-  // Call it after the metadata server's `refusal`. Fails after the operation timeout.
+  // Call it after the metadata server's `refusal`. Fails after a timeout.
   Status prepare_retry(const Error& refusal);
 
  private:
   Runtime& runtime_;
   rpc::MetadataLink& link_;
   Precondition* precondition_;
+  const SessionOptions& options_;
   LocalTime end_time_;
   LocalTime attempt_time_;
   Duration hold_duration_;

@@ -13,6 +13,12 @@ Layout::Layout(Runtime& runtime, DataServerPool& pool, std::shared_ptr<Lease> le
     : LayoutState(runtime, pool, std::move(lease), view, file_id, layout_id),
       operation_timeout_(operation_timeout) {}
 
+bool Layout::may_keep_waiting(const Backoff& backoff, std::string_view subject,
+                              std::string_view cause) {
+  get_lease()->get_wait_log().record_wait(backoff.get_elapsed_time(), subject, cause);
+  return waits_through_outages() || !backoff.has_timed_out();
+}
+
 void Layout::apply_state(pb::Layout& state) {
   if (merge_state(state)) request_refresh(state.epoch());
 }
@@ -82,7 +88,7 @@ Task<Status> Layout::request_segment(ByteRange required, ByteRange desired, pb::
     while (get_status() && is_being_released(required, iomode)) co_await wait_for_change();
     co_return get_status();
   }
-  if (backoff.has_timed_out()) {
+  if (!may_keep_waiting(backoff, "a layout", "the last grant permits no I/O yet")) {
     co_return make_error(ErrorCode::kTimeout, "no usable layout for bytes {} to {} of file {}",
                          required.offset, required.end, get_file_id());
   }

@@ -17,6 +17,12 @@ class Layout : public LayoutState {
   [[nodiscard]] Backoff create_backoff() const {
     return {get_runtime(), kFirstRetryDelay, kMaxRetryDelay, operation_timeout_};
   }
+  [[nodiscard]] bool waits_through_outages() const {
+    return get_lease()->get_options().waits_through_outages;
+  }
+  // Call it before each retry under a create_backoff(). Logs a long wait for `subject`, and returns
+  // false if the operation must fail with a timeout.
+  bool may_keep_waiting(const Backoff& backoff, std::string_view subject, std::string_view cause);
   FaultReporter& get_fault_reporter() { return fault_reporter_; }
   ProgressReporter& get_progress_reporter() { return progress_reporter_; }
   // `predicate` returns true if no write waits for a new placement.
@@ -55,15 +61,14 @@ class Layout : public LayoutState {
   Task<Status> finish_release(LayoutRelease release);
 
   // Sends a request for this layout. Applies the state in the reply, and ends the layout if the
-  // server no longer has it. See Lease::call() for `extends_timeout`.
+  // server no longer has it.
   template <typename M>
-  Task<Result<typename M::Reply>> call(typename M::Request request,
-                                       std::function<bool()> extends_timeout = {}) {
+  Task<Result<typename M::Reply>> call(typename M::Request request) {
     if (!get_status()) co_return tl::unexpected(get_status().error());
     request.set_layout_id(get_id());
     const uint64_t close_count = get_view().get_close_count();
     const Lease::ViewRequest view_request = get_lease()->start_view_request();
-    auto reply = co_await get_lease()->call<M>(std::move(request), std::move(extends_timeout));
+    auto reply = co_await get_lease()->call<M>(std::move(request));
     if (!reply && is_revocation(reply.error())) end(reply.error());
     if constexpr (requires { reply->layout(); }) {
       if (reply && reply->layout().has_view()) {

@@ -26,7 +26,10 @@ Lease::Lease(Runtime& runtime, rpc::Network& network, DataServerPool& pool,
       callbacks_(std::move(callbacks)),
       verifier_(runtime.generate_random()),
       link_(runtime, network,
-            {options.metadata_addresses, &dispatcher, std::bind_front(&Lease::bind_channel, this)}),
+            {options.metadata_addresses, &dispatcher, std::bind_front(&Lease::bind_channel, this),
+             [this](Duration duration, const std::string& cause) {
+               wait_log_.record_wait(duration, "the metadata server", cause);
+             }}),
       clock_(runtime, link_, pool),
       refresh_permits_(runtime, kMaxIdleRefreshCount) {}
 
@@ -36,14 +39,17 @@ void Lease::fill_context(pb::RequestContext& context, uint64_t request_id) const
   context.set_completed_below(*outstanding_ids_.begin());
 }
 
-Status Lease::ResendCheck::check_attempt(bool is_resend) {
-  if (is_resend && lease_.has_lost_outcomes_) {
-    return make_error(ErrorCode::kTimeout,
-                      "the metadata server has forgotten client {}, whose unanswered request may "
-                      "have taken effect",
-                      lease_.client_id_);
+Status Lease::AttemptCheck::check_attempt(bool /*is_resend*/) {
+  const bool is_resend = std::exchange(has_sent_, true);
+  if (is_change_ && is_resend && lease_.has_lost_outcomes_) {
+    status_ = make_error(ErrorCode::kTimeout,
+                         "the metadata server has forgotten client {}, whose unanswered request "
+                         "may have taken effect",
+                         lease_.client_id_);
+  } else {
+    status_ = check_precondition(precondition_, is_resend);
   }
-  return check_precondition(precondition_, is_resend);
+  return status_;
 }
 
 Task<Status> Lease::bind_channel(rpc::ChannelPointer channel, uint64_t term) {

@@ -12,6 +12,7 @@
 #include "client/session/name_cache.h"
 #include "client/session/session.h"
 #include "client/session/space_grant_table.h"
+#include "client/session/wait_log.h"
 #include "client/write/pattern_cache.h"
 #include "client/write/stamp_clock.h"
 #include "common/shared_query.h"
@@ -40,6 +41,7 @@ class Lease {
   [[nodiscard]] bool is_expired() const { return is_expired_; }
   [[nodiscard]] Duration get_duration() const { return duration_; }
   [[nodiscard]] const SessionOptions& get_options() const { return options_; }
+  WaitLog& get_wait_log() { return wait_log_; }
   StampClock& get_clock() { return clock_; }
   PatternCache& get_pattern_cache() { return pattern_cache_; }
   SpaceGrantTable& get_space_grants() { return space_grants_; }
@@ -68,17 +70,15 @@ class Lease {
   // The latest reading of those probes. A lease whose expiry is not above it has ended.
   [[nodiscard]] Stamp get_probed_time() const { return probed_time_; }
 
-  // Fills in the request's context and sends it until it has an outcome. Goes on after the
-  // operation timeout, with the same request id, if `extends_timeout` is set and returns true.
+  // Fills in the request's context and sends it until it has an outcome, or until a timeout.
   template <typename M>
-  Task<Result<typename M::Reply>> call(typename M::Request request,
-                                       std::function<bool()> extends_timeout = {}) {
+  Task<Result<typename M::Reply>> call(typename M::Request request) {
     if constexpr (std::is_same_v<M, pb::Open>) {
       if (request.truncate()) return call_with_deadline<M>(std::move(request));
     } else if constexpr (kMayReplace<M>) {
       return call_with_deadline<M>(std::move(request));
     }
-    return call_once<M>(std::move(request), std::move(extends_timeout));
+    return call_once<M>(std::move(request));
   }
 
   // Also fetches the server map, unless the pool has the current one.
@@ -89,16 +89,21 @@ class Lease {
   Task<Status> disconnect();
 
  private:
-  // Adds to a precondition, which may be null, that a request is not executed twice.
-  class ResendCheck final : public Precondition {
+  // Checks a precondition, which may be null, over all transmissions of one request. With
+  // `is_change`, it also ensures that the request is not executed twice.
+  class AttemptCheck final : public Precondition {
    public:
-    ResendCheck(const Lease& lease, Precondition* precondition)
-        : lease_(lease), precondition_(precondition) {}
+    AttemptCheck(const Lease& lease, Precondition* precondition, bool is_change)
+        : lease_(lease), precondition_(precondition), is_change_(is_change) {}
     Status check_attempt(bool is_resend) override;
+    [[nodiscard]] bool has_failed() const { return !status_; }
 
    private:
     const Lease& lease_;
     Precondition* precondition_;
+    bool is_change_;
+    bool has_sent_ = false;
+    Status status_;
   };
 
   // True for the methods that remove or replace what another program may have saved.
@@ -109,8 +114,7 @@ class Lease {
 
   template <typename M>
   Task<Result<typename M::Reply>> call_with_deadline(typename M::Request request) {
-    CallerDeadline deadline(runtime_, link_, co_await get_precondition(),
-                            options_.operation_timeout);
+    CallerDeadline deadline(runtime_, link_, co_await get_precondition(), options_);
     while (true) {
       request.mutable_context()->set_caller_deadline(deadline.start_attempt());
       auto reply = co_await call_once<M>(request);
@@ -121,8 +125,7 @@ class Lease {
 
   // Uses one request id.
   template <typename M>
-  Task<Result<typename M::Reply>> call_once(typename M::Request request,
-                                            std::function<bool()> extends_timeout = {}) {
+  Task<Result<typename M::Reply>> call_once(typename M::Request request) {
     const uint64_t request_id = next_request_id_++;
     outstanding_ids_.insert(request_id);
     const absl::Cleanup on_exit = [&] { outstanding_ids_.erase(request_id); };
@@ -132,12 +135,12 @@ class Lease {
     }
     Precondition* precondition = nullptr;
     if (needs_precondition<M>(request)) precondition = co_await get_precondition();
-    ResendCheck resend_check(*this, precondition);
-    if (changes_files<M>(request)) precondition = &resend_check;
+    AttemptCheck check(*this, precondition, changes_files<M>(request));
     Result<typename M::Reply> reply;
     do {
-      reply = co_await link_.call<M>(request, options_.operation_timeout, precondition);
-    } while (has_error(reply, ErrorCode::kTimeout) && extends_timeout && extends_timeout());
+      reply = co_await link_.call<M>(request, options_.operation_timeout, &check);
+    } while (has_error(reply, ErrorCode::kTimeout) && options_.waits_through_outages &&
+             !check.has_failed());
     if (has_error(reply, ErrorCode::kExpired)) mark_expired();
     co_return reply;
   }
@@ -191,6 +194,7 @@ class Lease {
   SpaceGrantTable space_grants_;
   ExtentCache data_cache_{options_.data_cache_bytes};
   NameCache name_cache_{runtime_};
+  WaitLog wait_log_{runtime_};
   rpc::MetadataLink link_;
   StampClock clock_;
   Stamp probed_time_;

@@ -44,7 +44,7 @@ void LossReporter::finish_reopen() {
 }
 
 Task<> LossReporter::wait_until_reopened() {
-  const LocalTime deadline = runtime_.get_time() + operation_timeout_;
+  const LocalTime deadline = runtime_.get_time() + options_.operation_timeout;
   while (finished_reopen_count_ < started_reopen_count_ && runtime_.get_time() < deadline) {
     co_await finished_.wait(deadline - runtime_.get_time());
   }
@@ -109,8 +109,9 @@ Task<> LossReporter::send_report(std::shared_ptr<Lease> lease, FileId file_id,
 }
 
 Task<Status> LossReporter::wait_for_reports(LocalTime start_time) {
-  const LocalTime deadline = start_time + operation_timeout_;
+  LocalTime deadline = start_time + options_.operation_timeout;
   while (has_pending_reports()) {
+    if (options_.waits_through_outages) deadline = runtime_.get_time() + options_.operation_timeout;
     if (runtime_.get_time() >= deadline) {
       co_return make_error(ErrorCode::kTimeout,
                            "no metadata server has answered {} reports of lost writes",

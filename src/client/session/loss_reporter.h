@@ -13,11 +13,8 @@ class LossReporter {
   // Receives the file's view with the mark.
   using ReplyCallback = std::function<void(FileId, pb::MarkIncomplete::Reply&)>;
 
-  LossReporter(Runtime& runtime, Duration operation_timeout, ReplyCallback on_reply)
-      : runtime_(runtime),
-        operation_timeout_(operation_timeout),
-        on_reply_(std::move(on_reply)),
-        finished_(runtime) {}
+  LossReporter(Runtime& runtime, const SessionOptions& options, ReplyCallback on_reply)
+      : runtime_(runtime), options_(options), on_reply_(std::move(on_reply)), finished_(runtime) {}
 
   // Sends MARKINCOMPLETE in the background if `writer` has uncommitted ranges, over the connection
   // of the layout's lease, which may have expired. Repeats it until a metadata server answers.
@@ -59,7 +56,7 @@ class LossReporter {
                      pb::MarkIncomplete::Request request);
 
   Runtime& runtime_;
-  Duration operation_timeout_;
+  const SessionOptions& options_;
   ReplyCallback on_reply_;
   std::deque<std::shared_ptr<LostTransaction>> retained_losses_;
   std::map<LayoutId, std::function<void()>> reopen_callbacks_;

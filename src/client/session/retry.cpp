@@ -6,10 +6,11 @@ Task<Status> prepare_retry(Layout& layout, ServerId server_id, Error error, std:
                            Backoff& backoff) {
   if (!layout.get_status()) co_return layout.get_status();
   if (error.is_progressing) backoff.restart_timeout();
-  if (backoff.has_timed_out() || error.code == ErrorCode::kInvalidArgument ||
+  const std::string subject = "data server " + layout.get_pool().get_link(server_id).get_name();
+  const bool has_timed_out = !layout.may_keep_waiting(backoff, subject, error.message);
+  if (has_timed_out || error.code == ErrorCode::kInvalidArgument ||
       error.code == ErrorCode::kLimitExceeded) {
-    co_return make_error(backoff.has_timed_out() ? ErrorCode::kTimeout : ErrorCode::kIo,
-                         "data server {}: {}", layout.get_pool().get_link(server_id).get_name(),
+    co_return make_error(has_timed_out ? ErrorCode::kTimeout : ErrorCode::kIo, "{}: {}", subject,
                          error.message);
   }
   const Duration delay = backoff.get_next_delay();
@@ -40,7 +41,8 @@ Task<Status> prepare_write_retry(Layout& layout, ServerId server_id, Error error
         co_await layout.get_fault_reporter().report_server(server_id, ServerFault::kFull);
     // The write has returned, and the program that took its space may free it again.
     if (has_error(status, ErrorCode::kNoSpace) &&
-        (!layout.get_fault_reporter().extend_space_wait() || backoff.has_timed_out())) {
+        (!layout.get_fault_reporter().extend_space_wait() ||
+         !layout.may_keep_waiting(backoff, "space", status.error().message))) {
       co_return status;
     }
   } else if (error.code == ErrorCode::kIo || (link.is_unreachable() && !monitor.is_congested()) ||

@@ -6,7 +6,7 @@
 namespace leasefs::client {
 
 // Reacts to the failure of a data server call that was sent with `ticket`, and returns when the
-// call may be repeated. Fails if the layout has ended or `backoff` has timed out.
+// call may be repeated. Fails if the layout has ended or after a timeout.
 Task<Status> prepare_retry(Layout& layout, ServerId server_id, Error error, std::string ticket,
                            Backoff& backoff);
 

@@ -29,6 +29,7 @@ class ConnectedSession final : public Session {
     return pool.get_read_permits().get_release_count() +
            pool.get_replication_permits().get_release_count();
   }
+  void enable_timeouts() override { state_.enable_timeouts(); }
   Task<Status> disconnect() override { return state_.disconnect(); }
   Task<> connect_to_data_servers() override { return state_.get_pool().connect_to_servers(); }
 

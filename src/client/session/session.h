@@ -174,6 +174,9 @@ struct SessionOptions {
   bool caches_names = false;
   // An operation that makes no progress for this long fails with an error that names the cause.
   Duration operation_timeout = 120s;
+  // Calls outlast `operation_timeout` while servers are absent, as on a hard NFS mount. Mounts set
+  // it, because programs there ignore errors; see journal/hard-mount.md.
+  bool waits_through_outages = false;
   // The following two are for programs that never sync or ignore the result of close. Mounts set
   // them. The library does not, because its callers choose the commit points and get each error.
   // Commits in the background; see CommitScheduler and journal/commit-by-age.md.
@@ -199,13 +202,15 @@ class Session {
   virtual ~Session() = default;
 
   [[nodiscard]] virtual ClientId get_client_id() const = 0;
-  // Increases whenever locks end with a lease.
+  // Increases whenever exclusive locks end with a lease.
   [[nodiscard]] virtual uint64_t get_lock_loss_count() = 0;
   // Returns the files with such locks that their owners have not released, each with
   // get_lock_loss_count() after its latest loss.
   [[nodiscard]] virtual std::map<FileId, uint64_t> list_lost_locks() = 0;
   // Increases with each read from a data server and each batch that ends.
   [[nodiscard]] virtual uint64_t count_transfers() = 0;
+  // Clears SessionOptions::waits_through_outages, also for running calls, so that a shutdown ends.
+  virtual void enable_timeouts() = 0;
   virtual Task<Status> disconnect() = 0;
   // Connects to every data server that is up, so that the first I/O does not have to.
   virtual Task<> connect_to_data_servers() = 0;

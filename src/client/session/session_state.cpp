@@ -18,8 +18,7 @@ SessionState::SessionState(Runtime& runtime, rpc::Network& network,
       options_(std::move(options)),
       budgets_(runtime, options_.write_buffer_bytes, pool_->get_send_window()),
       open_finished_(runtime),
-      loss_reporter_(runtime, options_.operation_timeout,
-                     std::bind_front(&SessionState::apply_mark, this)),
+      loss_reporter_(runtime, options_, std::bind_front(&SessionState::apply_mark, this)),
       dispatcher_(std::in_place) {
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_recall);
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_change);

@@ -36,6 +36,7 @@ class SessionState {
   [[nodiscard]] ClientId get_client_id() const { return lease_->get_client_id(); }
   // Returns the current lease, or starts a new one if it has expired. Fails after disconnect().
   Result<std::shared_ptr<Lease>> get_lease();
+  void enable_timeouts() { options_.waits_through_outages = false; }
   Task<Status> disconnect();
 
   // Sends a request that depends on no earlier state, under a new lease if necessary.

@@ -176,7 +176,6 @@ Task<> BatchSender::deliver_batch(BatchReplication& replication, Delivery& deliv
         (is_transport_error(reply.error()) || reply.error().code == ErrorCode::kFenced)) {
       backoff.restart_timeout();
     }
-    if (backoff.has_timed_out() && may_retry_after_timeout_()) backoff.restart_timeout();
     Status status = co_await prepare_write_retry(
         layout_, delivery.server_id, std::move(reply.error()), delivery.ticket, backoff);
     if (!status) co_return layout_.end(std::move(status.error()));

@@ -10,11 +10,7 @@ namespace leasefs::client {
 // be delivered ends the layout.
 class BatchSender {
  public:
-  // While `may_retry_after_timeout` returns true, a delivery outlasts the operation timeout.
-  BatchSender(Layout& layout, std::function<bool()> may_retry_after_timeout)
-      : layout_(layout),
-        may_retry_after_timeout_(std::move(may_retry_after_timeout)),
-        drained_(layout.get_runtime()) {}
+  explicit BatchSender(Layout& layout) : layout_(layout), drained_(layout.get_runtime()) {}
 
   // Seals and sends the partial batch of `stripe`, if there is one. Once the layout has ended, it
   // is discarded instead.
@@ -39,7 +35,6 @@ class BatchSender {
   Task<> renew_ticket(const Delivery& delivery);
 
   Layout& layout_;
-  std::function<bool()> may_retry_after_timeout_;
   std::list<PendingBatch*> batches_;
   bool is_urgent_ = false;
   bool is_reporting_ = false;

@@ -119,12 +119,13 @@ pb::LayoutCommit::Request build_request(const Transaction& transaction,
 }  // namespace
 
 Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool close,
-                                std::function<bool()> extends_timeout) {
+                                std::function<bool()> may_wait_for_space) {
   Backoff backoff = layout.create_backoff();
   Backoff confirm_backoff = layout.create_backoff();
   bool has_lacked_space = false;
   // The calls have their own timeouts, which progress extends, so only the delays count here.
-  for (Duration total_delay = 0s; total_delay < layout.get_operation_timeout();) {
+  for (Duration total_delay = 0s;
+       total_delay < layout.get_operation_timeout() || layout.waits_through_outages();) {
     DurabilityProof proof = collect_proof(*layout.get_placement(), transaction);
     if (!proof.unconfirmed.empty()) {
       CO_RETURN_IF_ERROR(co_await confirm_replicas(layout, transaction,
@@ -133,11 +134,11 @@ Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool c
     }
     confirm_backoff = layout.create_backoff();
     const uint64_t epoch = layout.get_epoch();
-    auto result = co_await layout.call<pb::LayoutCommit>(
-        build_request(transaction, proof, epoch, close), extends_timeout);
-    // The space may still be freed. As with a timeout, a commit that no call awaits keeps waiting.
+    auto result =
+        co_await layout.call<pb::LayoutCommit>(build_request(transaction, proof, epoch, close));
+    // The space may still be freed. A commit that no call awaits keeps waiting.
     if (has_error(result, ErrorCode::kNoSpace) &&
-        (layout.get_fault_reporter().extend_space_wait() || extends_timeout())) {
+        (layout.get_fault_reporter().extend_space_wait() || may_wait_for_space())) {
       has_lacked_space = true;
       // A refusal for too few failure domains has no delay on the server.
       co_await sleep_for(layout.get_runtime(), kSpaceRetryDelay);

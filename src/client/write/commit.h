@@ -9,8 +9,8 @@ namespace leasefs::client {
 // Commits `transaction`, whose batches have all been acknowledged, and with `close` also closes the
 // layout. Has each replica confirm the batches where its acknowledgements are not valid for the
 // current placement. After an error other than a revocation, the outcome may be unknown.
-// See Lease::call() for `extends_timeout`.
+// While `may_wait_for_space` returns true, a lack of space fails nothing.
 Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool close,
-                                std::function<bool()> extends_timeout);
+                                std::function<bool()> may_wait_for_space);
 
 }  // namespace leasefs::client

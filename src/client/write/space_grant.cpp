@@ -204,7 +204,7 @@ Task<Status> SpaceGrant::request_space(SpaceRequirement requirement) {
     encode_requirement(predict_requirement(requirement.range), *request.mutable_desired());
     CO_ASSIGN_OR_RETURN(const auto reply, co_await send_request(std::move(request)));
     if (reply.has_grant() || !is_limited_) continue;
-    if (backoff.has_timed_out()) {
+    if (!layout_.may_keep_waiting(backoff, "space", reply.delay_reason())) {
       co_return make_error(ErrorCode::kNoSpace, "no space became available for file {}: {}",
                            layout_.get_file_id(), reply.delay_reason());
     }

@@ -61,8 +61,7 @@ Writer::Writer(Layout& layout, WriteBuffer& buffer, OpenOptions options, Callbac
       changed_(layout.get_runtime()),
       commit_mutex_(layout.get_runtime(), 1),
       append_mutex_(layout.get_runtime(), 1),
-      // A full buffer means that write calls wait for these batches.
-      sender_(layout, [this] { return may_retry_after_timeout() && buffer_.has_room(); }) {
+      sender_(layout) {
   if (layout.get_lease()->get_options().commits_by_age) {
     scheduler_.emplace(layout.get_runtime(), std::bind_front(&Writer::is_busy, this),
                        std::bind_front(&Writer::commit_in_background, this));

@@ -17,7 +17,7 @@ class Writer {
     kNormal,  // Waits for the write calls in progress, so that each is in one transaction.
     kUrgent,  // For callbacks, which have a deadline: a long write call is split.
     kClose,
-    // As kNormal, but times out only once a foreground commit has waited for the operation timeout.
+    // As kNormal, but waits for space until a foreground commit waits too.
     kBackground,
   };
 
@@ -89,12 +89,12 @@ class Writer {
   void reserve_fragment(WriteCall& call, uint64_t offset, std::string_view bytes);
   void send_partial_batches();
   Task<Status> commit_open_transaction(bool close);
-  Task<Status> wait_until_committable(Stamp last_stamp, bool close);
+  Task<Status> wait_until_committable(Stamp last_stamp);
   Task<Status> close_clean_layout();
   Task<> commit_in_background();
   void commit_for_space(Callback on_end);
   [[nodiscard]] bool is_busy() const;
-  [[nodiscard]] bool may_retry_after_timeout() const;
+  [[nodiscard]] bool may_wait_for_space() const;
   [[nodiscard]] bool must_append_yield() const;
   [[nodiscard]] Status describe_loss() const;
 

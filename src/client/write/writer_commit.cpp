@@ -22,8 +22,8 @@ void Writer::commit_for_space(Callback on_end) {
   scheduler_->start_commit(std::move(on_end));
 }
 
-// A timeout would lose writes, so only a caller that has waited for it may cause one.
-bool Writer::may_retry_after_timeout() const {
+// A failure would lose writes, so only a caller that has waited for space may cause one.
+bool Writer::may_wait_for_space() const {
   const Duration timeout = layout_.get_lease()->get_options().operation_timeout;
   return scheduler_ && layout_.get_status() &&
          (foreground_commit_count_ == 0 ||
@@ -86,14 +86,10 @@ Task<Status> Writer::commit_open_transaction(bool close) {
   const Stamp last_stamp = last_stamp_;
   if (!close) pause.reset();
 
-  Status status = co_await wait_until_committable(last_stamp, close);
+  Status status = co_await wait_until_committable(last_stamp);
   if (status) {
-    const std::function<bool()> extends_timeout = [&] {
-      return !close && may_retry_after_timeout();
-    };
-    do {
-      status = co_await commit_transaction(layout_, *committing_, close, extends_timeout);
-    } while (has_error(status, ErrorCode::kTimeout) && extends_timeout());
+    status = co_await commit_transaction(layout_, *committing_, close,
+                                         [&] { return !close && may_wait_for_space(); });
   }
   if (!status) {
     layout_.end(std::move(status.error()));
@@ -108,7 +104,7 @@ Task<Status> Writer::commit_open_transaction(bool close) {
 
 // Returns once the batches of `committing_` are durable, and its stamps have passed and are
 // verified.
-Task<Status> Writer::wait_until_committable(Stamp last_stamp, bool close) {
+Task<Status> Writer::wait_until_committable(Stamp last_stamp) {
   StampClock& clock = layout_.get_lease()->get_clock();
   committing_->last_stamp = last_stamp.time;
   const std::optional<uint64_t>& violation_count = committing_->clock_violation_count;
@@ -121,7 +117,8 @@ Task<Status> Writer::wait_until_committable(Stamp last_stamp, bool close) {
   do {
     status = co_await clock.verify_stamps(probe_number, *violation_count,
                                           layout_.get_operation_timeout());
-  } while (has_error(status, ErrorCode::kTimeout) && !close && may_retry_after_timeout());
+  } while (has_error(status, ErrorCode::kTimeout) && layout_.get_status() &&
+           layout_.waits_through_outages());
   co_return status;
 }
 

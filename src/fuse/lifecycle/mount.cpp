@@ -64,6 +64,11 @@ bool is_mount_displaced(fuse_session* session, const std::filesystem::path& moun
   return root && root->device != device;
 }
 
+// A daemon that must end cannot wait through an outage.
+void enable_timeouts(FileSystem& file_system) {
+  file_system.context.get_runtime().run_locked([&] { file_system.session.enable_timeouts(); });
+}
+
 Status serve_kernel(FileSystem& file_system, const MountOptions& options,
                     Duration operation_timeout, const std::function<void()>& on_mounted) {
   // Not before the cluster has replied, or programs would write to the directory below the mount.
@@ -114,6 +119,7 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
   Status status = request_loop.run([&] {
     file_system.unreleased_handles.ignore_releases();
     file_system.crash_watchdog.fail_requests();
+    enable_timeouts(file_system);
   });
   file_system.unreleased_handles.read_queued_releases(session);
   return status;
@@ -157,6 +163,7 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
   MountOptions resolved_options = options;  // The daemon leaves its working directory.
   ASSIGN_OR_RETURN(resolved_options.mount_point, resolve_mount_point(options.mount_point));
   config.session.job.clear();  // Each request names that of its caller.
+  config.session.waits_through_outages = true;
   config.session.commits_by_age = true;
   config.session.marks_lost_writes = true;
   config.session.caches_names = true;
@@ -170,6 +177,7 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
                          PathPrefetcher(resolved_options.mount_point)};
   Status status = select_subdirectory(file_system, options.subdirectory);
   if (status) status = serve_kernel(file_system, resolved_options, operation_timeout, on_mounted);
+  enable_timeouts(file_system);
   // A program that is still writing has not finished its file. A layout that ends with the lease
   // tells the metadata server so.
   for (const auto& handle : file_system.open_files.list_all_handles()) {

@@ -28,7 +28,7 @@ struct RunKind {
   bool has_small_disks = false;
 };
 
-ClusterOptions draw_cluster_options(Simulator& simulator, RunKind kind) {
+ClusterOptions draw_cluster_options(Simulator& simulator, RunKind kind, uint64_t seed) {
   Random& random = simulator.get_random();
   simulator.set_shrink_probability(random.draw_value({0.0, 0.5, 1.0}));
   ClusterOptions options;
@@ -51,6 +51,8 @@ ClusterOptions draw_cluster_options(Simulator& simulator, RunKind kind) {
     metadata.lease = random.draw_value<Duration>({2s, 3s, 10s});
     options.session.operation_timeout = random.draw_value<Duration>({5s, 30s, 120s});
   }
+  // Faults last up to 15 s, so clients both resume from a silence and are evicted.
+  metadata.eviction_timeout = metadata.lease * std::array{1, 2, 4}[seed % 11 % 3];
   return options;
 }
 
@@ -112,11 +114,12 @@ class RandomRun {
         random_(simulator_.get_random()),
         kind_{random_.draw_boolean(0.3), random_.draw_boolean(0.03), seed % 4 == 1,
               seed % 7 < 2 ? 2 + seed % 7 : 1},
-        cluster_(simulator_, draw_cluster_options(simulator_, kind_)),
+        cluster_(simulator_, draw_cluster_options(simulator_, kind_, seed)),
         workload_(simulator_, recorder_, cluster_.get_report(),
                   draw_workload_options(random_, kind_)) {
     kind_.has_small_disks = !kind_.is_tolerable && seed % 5 == 2;
     const bool are_clients_mounts = seed % 3 == 0;
+    cluster_.get_session_options().waits_through_outages = are_clients_mounts;
     cluster_.get_session_options().commits_by_age = are_clients_mounts;
     cluster_.get_session_options().marks_lost_writes = are_clients_mounts;
     cluster_.get_session_options().data_cache_bytes = are_clients_mounts ? 32 * kKiB : 0;
@@ -210,7 +213,7 @@ class RandomRun {
       return make_error(ErrorCode::kTimeout, "a call on {} does not return", machine->get_name());
     }
     // By then every lease that a fault has cost is gone, and its client knows.
-    simulator_.run_for(cluster_.get_options().metadata.lease + 2s);
+    simulator_.run_for(cluster_.get_options().metadata.eviction_timeout + 2s);
     RETURN_IF_ERROR(end_drains(cluster_));
     if (kind_.has_small_disks) {
       RETURN_IF_ERROR(read_files_of_full_cluster());

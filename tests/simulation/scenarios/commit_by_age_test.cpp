@@ -12,6 +12,7 @@ class CommitByAgeScenario : public Scenario {
 
   CommitByAgeScenario() {
     cluster.get_session_options().commits_by_age = true;
+    cluster.get_session_options().waits_through_outages = true;
     cluster.get_session_options().operation_timeout = kOperationTimeout;
   }
 
@@ -96,14 +97,16 @@ TEST_F(CommitByAgeScenario, WritesOutlastAnOutageOfTheDataServersWhileNoCallWait
   EXPECT_THAT(run_task(writer.file->close_file()), is_ok());
 }
 
-TEST_F(CommitByAgeScenario, CloseBehindAStalledBackgroundCommitTimesOut) {
+TEST_F(CommitByAgeScenario, CloseBehindAStalledBackgroundCommitWaitsForIt) {
   Client& writer = add_client();
   hold_frames<pb::LayoutCommit>(writer, FrameKind::kRequest);
   ASSERT_THAT(run_task(writer.write_text(0, "line")), is_ok());
   simulator.run_for(3s);
-  EXPECT_THAT(run_task(writer.file->close_file(), 2 * kOperationTimeout + 1s),
-              fails_with(ErrorCode::kTimeout));
+  auto close = start_task(writer.file->close_file(), 4 * kOperationTimeout);
+  EXPECT_FALSE(close.is_ready());
   release_frames();
+  EXPECT_THAT(run_task(std::move(close)), is_ok());
+  EXPECT_EQ(read_file(), "line");
 }
 
 TEST_F(CommitByAgeScenario, UnansweredBackgroundCommitIsNoLossAfterAnExpiry) {
