@@ -22,6 +22,8 @@ void negotiate_features(void* /*user_data*/, fuse_conn_info* connection) {
   connection->max_background = kMaxBackgroundRequestCount;
   // The mount reads the flags of a write from its system call, which must therefore wait.
   connection->want &= ~FUSE_CAP_ASYNC_DIO;
+  // The metadata server applies the umask, because a default ACL replaces it.
+  connection->want |= FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK;
   extend_next_init_reply();
 }
 
