@@ -87,6 +87,25 @@ CLI::Option* Settings::add_flag(const std::string& name, Duration& target,
   return add_duration_option(command_, name, target, text);
 }
 
+CLI::Option* Settings::add_flag(const std::string& name, ClockTrust& target,
+                                const std::string& text) {
+  return add_clock_trust_option(
+      command_, name, [&target](ClockTrust trust) { target = trust; }, text);
+}
+
+CLI::Option* add_clock_trust_option(CLI::App& command, const std::string& name,
+                                    const std::function<void(ClockTrust)>& store_value,
+                                    const std::string& description) {
+  auto parse_text = [name, store_value](const std::string& text) {
+    const Result<ClockTrust> trust = parse_clock_trust(text.empty() ? "true" : text);
+    if (!trust) throw CLI::ValidationError(name, trust.error().message);
+    store_value(*trust);
+  };
+  return command.add_option_function<std::string>(name, parse_text, description)
+      ->expected(0, 1)
+      ->type_name("auto|true|false");
+}
+
 Status check_range(std::string_view key, uint64_t value, uint64_t minimum, uint64_t maximum) {
   if (value >= minimum && value <= maximum) return {};
   return make_error(ErrorCode::kInvalidArgument, "{} is {}; it must be between {} and {}", key,

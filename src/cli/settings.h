@@ -49,6 +49,7 @@ class Settings {
   CLI::Option* add_flag(const std::string& name, bool& target, const std::string& text);
   CLI::Option* add_flag(const std::string& name, uint64_t& target, const std::string& text);
   CLI::Option* add_flag(const std::string& name, Duration& target, const std::string& text);
+  CLI::Option* add_flag(const std::string& name, ClockTrust& target, const std::string& text);
 
   template <typename T>
   void register_setting(const std::string& key, T& target, CLI::Option* flag, Presence presence) {
@@ -66,6 +67,11 @@ class Settings {
   std::string config_path_;
   std::vector<Setting> settings_;
 };
+
+// Adds an option with the values of `trust_clock`. Without a value, it means true.
+CLI::Option* add_clock_trust_option(CLI::App& command, const std::string& name,
+                                    const std::function<void(ClockTrust)>& store_value,
+                                    const std::string& description);
 
 // Fails with a message that names `key` unless `value` is within the inclusive limits.
 Status check_range(std::string_view key, uint64_t value, uint64_t minimum, uint64_t maximum);

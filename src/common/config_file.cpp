@@ -89,6 +89,16 @@ void ConfigFile::read_value(std::string_view key, Duration& target) {
   });
 }
 
+void ConfigFile::read_value(std::string_view key, ClockTrust& target) {
+  state_->read_key(key, target, [](const toml::node& node) -> Result<ClockTrust> {
+    if (const auto is_trusted = node.value_exact<bool>()) {
+      return *is_trusted ? ClockTrust::kTrue : ClockTrust::kFalse;
+    }
+    return get_exact_value<std::string>(node, "\"auto\", true or false")
+        .and_then(parse_clock_trust);
+  });
+}
+
 void ConfigFile::read_value(std::string_view key, std::filesystem::path& target) {
   state_->read_key(key, target, [&](const toml::node& node) { return state_->get_path(node); });
 }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "common/machine_clock.h"
 #include "common/units.h"
 
 namespace leasefs {
@@ -18,6 +19,8 @@ class ConfigFile {
   void read_value(std::string_view key, std::vector<std::string>& target);
   void read_value(std::string_view key, bool& target);
   void read_value(std::string_view key, Duration& target);
+  // Accepts a boolean, or a string for parse_clock_trust().
+  void read_value(std::string_view key, ClockTrust& target);
   // A relative path is resolved against the directory of the file.
   void read_value(std::string_view key, std::filesystem::path& target);
   // Accepts one path or an array of them.

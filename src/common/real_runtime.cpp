@@ -41,16 +41,9 @@ struct BlockedThread {
   bool is_done = false;
 };
 
-// NTP does not adjust the rate of this clock, so the drift bound depends only on the oscillator.
-LocalTime read_clock() {
-  timespec time{};
-  clock_gettime(CLOCK_MONOTONIC_RAW, &time);
-  return LocalTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
-}
-
 // Delays a long timer by at most 1/16, so that the timers of many clients share one wakeup.
 LocalTime compute_expiry_time(Duration delay) {
-  const LocalTime time = read_clock() + std::min<Duration>(delay, 24h * 365);
+  const LocalTime time = read_machine_clock() + std::min<Duration>(delay, 24h * 365);
   if (delay < kMinCoalescedDelay) return time;
   const Duration step(std::bit_floor<uint64_t>(std::min(delay / 16, kMaxTimerSlack).count()));
   return time + (step - time.time_since_epoch() % step);
@@ -235,15 +228,15 @@ class RealRuntime::Implementation {
   void arm_timer() {
     if (is_stopping_ || get_next_expiry_time() >= armed_time_) return;
     armed_time_ = get_next_expiry_time();
-    set_timer_descriptor(armed_time_ - read_clock());
+    set_timer_descriptor(armed_time_ - read_machine_clock());
   }
 
   void run_due_timers() {
-    const LocalTime now = read_clock();
+    const LocalTime now = read_machine_clock();
     for (TimerQueue& queue : timers_) {
       while (get_first_expiry_time(queue) <= now) {
         queue.extract(queue.begin()).mapped()();
-        if (read_clock() - now >= kMaxTimerSectionDuration) return;
+        if (read_machine_clock() - now >= kMaxTimerSectionDuration) return;
       }
     }
   }
@@ -282,15 +275,16 @@ class RealRuntime::Implementation {
   std::vector<std::thread> threads_;
 };
 
-RealRuntime::RealRuntime(size_t io_thread_count)
-    : implementation_(std::make_unique<Implementation>()) {
+RealRuntime::RealRuntime(size_t io_thread_count, ClockTrust clock_trust)
+    : is_clock_trusted_(resolve_clock_trust(clock_trust)),
+      implementation_(std::make_unique<Implementation>()) {
   implementation_->start_threads(io_thread_count);
 }
 
 RealRuntime::~RealRuntime() = default;
 
 LocalTime RealRuntime::get_time() const {
-  return read_clock();
+  return read_machine_clock();
 }
 
 int64_t RealRuntime::get_wall_time_ns() const {

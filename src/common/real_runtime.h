@@ -7,6 +7,7 @@
 
 #include "common/async.h"
 #include "common/combining_lock.h"
+#include "common/machine_clock.h"
 
 namespace asio {
 class io_context;
@@ -20,10 +21,12 @@ namespace leasefs {
 // Destroy the objects that use a RealRuntime inside run_locked(), or after stop().
 class RealRuntime final : public Runtime {
  public:
-  explicit RealRuntime(size_t io_thread_count);
+  explicit RealRuntime(size_t io_thread_count, ClockTrust clock_trust = ClockTrust::kAuto);
   ~RealRuntime() override;
 
   [[nodiscard]] LocalTime get_time() const override;  // Thread-safe.
+  [[nodiscard]] bool is_clock_trusted() const override { return is_clock_trusted_; }
+  [[nodiscard]] std::string get_clock_id() const override { return read_machine_clock_id(); }
   [[nodiscard]] int64_t get_wall_time_ns() const override;
   uint64_t generate_random() override;
   void post(Callback callback) override;
@@ -75,6 +78,7 @@ class RealRuntime final : public Runtime {
   void block_on(Task<> task);
 
   class Implementation;
+  const bool is_clock_trusted_;
   std::unique_ptr<Implementation> implementation_;
 };
 

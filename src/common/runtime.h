@@ -32,7 +32,11 @@ class Runtime {
   virtual ~Runtime() = default;
 
   [[nodiscard]] virtual LocalTime get_time() const = 0;
-  // Nanoseconds since the Unix epoch. Only for file times and logs, never for correctness.
+  // True if get_time() cannot stop, as it does in a paused virtual machine.
+  [[nodiscard]] virtual bool is_clock_trusted() const = 0;
+  // Processes with the same id, unless it is empty, get the same results from get_time().
+  [[nodiscard]] virtual std::string get_clock_id() const = 0;
+  // Nanoseconds since the Unix epoch. It can step, so no lease or stamp is derived from it.
   [[nodiscard]] virtual int64_t get_wall_time_ns() const = 0;
   // Not for keys or nonces.
   virtual uint64_t generate_random() = 0;

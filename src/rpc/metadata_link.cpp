@@ -89,6 +89,21 @@ Task<Status> MetadataLink::wait_for_sample(uint64_t probe_number, Duration timeo
   co_return {};
 }
 
+bool MetadataLink::are_clocks_trusted(uint64_t term) const {
+  const auto probes = probes_by_term_.find(term);
+  return runtime_.is_clock_trusted() && probes != probes_by_term_.end() &&
+         probes->second.is_server_clock_trusted;
+}
+
+std::vector<ChannelPointer> MetadataLink::connect_to_all_servers() {
+  std::vector<ChannelPointer> channels;
+  channels.reserve(options_.addresses.size());
+  for (const std::string& address : options_.addresses) {
+    channels.push_back(Channel::create(runtime_, network_.connect_with_priority(address), nullptr));
+  }
+  return channels;
+}
+
 void MetadataLink::reconnect() {
   if (channel_) channel_->close();
   link_changed_.notify_all();
@@ -231,6 +246,7 @@ void MetadataLink::start_search(bool include_current_server) {
 Task<> MetadataLink::locate_server(std::string address) {
   ChannelPointer channel;
   Backoff backoff(runtime_, kMinReconnectDelay, kMaxReconnectDelay);
+  size_t refusal_count = 0;
   while (true) {
     if (!channel) {
       channel =
@@ -243,7 +259,11 @@ Task<> MetadataLink::locate_server(std::string address) {
       co_return;
     }
     if (!response) connect_errors_[address] = response.error();
-    if (has_error(response, ErrorCode::kUnauthenticated)) established_.notify_all();
+    if (has_error(response, ErrorCode::kUnauthenticated)) {
+      established_.notify_all();
+      // A command fails with the first refusal. A server has no caller that could report it.
+      if (++refusal_count == 2) spdlog::warn("cannot connect: {}", response.error().message);
+    }
     if (has_error(response, ErrorCode::kNotActive)) {
       backoff.reset_delay();
     } else {
@@ -313,6 +333,8 @@ Task<Status> MetadataLink::probe_clock(ChannelPointer channel) {
     const LocalTime received = channel->get_last_arrival_time();
     const LocalTime sent =
         std::min(*departure_time + residence - get_max_drift(residence), received);
+    probes_by_term_[response.reply.term()].is_server_clock_trusted =
+        response.reply.is_clock_trusted();
     add_sample(probe_number, response.reply.term(), response.reply.time(), sent, received);
     answered_probe_number_ = std::max(answered_probe_number_, probe_number);
     probe_answered_.notify_all();

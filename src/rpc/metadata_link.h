@@ -34,6 +34,7 @@ class MetadataLink {
   struct TermProbes {
     uint64_t answered_probe_number = 0;
     bool has_fallen_behind = false;  // A probe has found the term's clock below the interval.
+    bool is_server_clock_trusted = false;
   };
 
   MetadataLink(Runtime& runtime, Network& network, Options options);
@@ -94,6 +95,10 @@ class MetadataLink {
   [[nodiscard]] const std::map<uint64_t, TermProbes>& get_probes_by_term() const {
     return probes_by_term_;
   }
+  // True if neither this machine's clock nor that of `term` can stop.
+  [[nodiscard]] bool are_clocks_trusted(uint64_t term) const;
+  // Returns a new channel to each metadata server, including the standbys.
+  std::vector<ChannelPointer> connect_to_all_servers();
   // Closes the channel, so that on_connect runs again on a new one.
   void reconnect();
 

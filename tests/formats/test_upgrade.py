@@ -51,6 +51,14 @@ def test_programs_of_different_releases_refuse_each_other(
         result = cluster.run_command(*command, binary=BINARY, check=False)
         assert result.returncode != 0 and VERSION_MESSAGE.search(result.stderr), result.stderr
 
+    cluster.stop_node("ds0")
+    data_server = cluster.start_process(
+        [BINARY, "data-server", "--config", cluster.directory / "ds0/config.toml"], "early")
+    wait_until(lambda: VERSION_MESSAGE.search(cluster.get_client_log_path("early").read_text()),
+               "the new data server logs both versions")
+    data_server.kill()
+    data_server.wait()
+
     cluster.upgrade()
     assert cluster.run_command("ls", "/", binary=earlier_binary, check=False).returncode != 0
     wait_until(lambda: VERSION_MESSAGE.search(cluster.read_log("mds0")),

@@ -131,10 +131,17 @@ class Node : public Runtime {
   // The clock stands still for `duration` from now, and never catches up. Callbacks keep running.
   void stop_clock(Duration duration);
   void step_wall_clock(Duration step) { wall_clock_error_ += step; }
+  void set_clock_trusted(bool is_trusted) { is_clock_trusted_ = is_trusted; }
+  // Later processes cannot tell that they have the clock of earlier ones.
+  void count_reboot() { ++reboot_count_; }
   // Drops every pending callback and ends a pause. Destroy the objects of the process first.
   void crash();
 
   [[nodiscard]] LocalTime get_time() const override;
+  [[nodiscard]] bool is_clock_trusted() const override { return is_clock_trusted_; }
+  [[nodiscard]] std::string get_clock_id() const override {
+    return fmt::format("{} {}", name_, reboot_count_);
+  }
   [[nodiscard]] int64_t get_wall_time_ns() const override;
   uint64_t generate_random() override;
   void post(Callback callback) override;
@@ -158,6 +165,8 @@ class Node : public Runtime {
   Duration wall_clock_error_;
   SimulatedTime clock_restart_time_{};
   Duration stopped_duration_{};  // In total, up to clock_restart_time_.
+  bool is_clock_trusted_ = false;
+  uint64_t reboot_count_ = 0;
   bool is_paused_ = false;
   Simulator::EventQueue deferred_events_;
 };

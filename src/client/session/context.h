@@ -24,6 +24,7 @@ struct ClientConfig {
   SessionOptions session;      // With the process's credentials, and "host:pid" as the name.
   rpc::Key key;
   size_t io_thread_count = 2;
+  ClockTrust clock_trust = ClockTrust::kAuto;
   uint64_t mount_cache_bytes = 256 * kMiB;  // A mount's SessionOptions::data_cache_bytes.
 };
 

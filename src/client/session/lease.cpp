@@ -101,6 +101,7 @@ Task<> Lease::renew_periodically() {
 
 Task<bool> Lease::confirm_validity(absl::FunctionRef<bool()> is_valid) {
   if (is_expired_ || !is_valid()) co_return false;
+  if (runtime_.is_clock_trusted()) co_return true;
   const bool is_answered = co_await time_probe_.request_result();
   co_return is_answered && !is_expired_ && is_valid();
 }

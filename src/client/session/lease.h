@@ -65,7 +65,8 @@ class Lease {
   }
   void count_view_revocation() { ++view_revocation_count_; }
   // Returns true if `is_valid`, a test of view or directory leases, holds before and after a probe
-  // that starts during this call. Nothing else shows that the local clock has not stopped.
+  // that starts during this call. Nothing else shows that the local clock has not stopped. A
+  // trusted clock needs no probe.
   Task<bool> confirm_validity(absl::FunctionRef<bool()> is_valid);
   // The latest reading of those probes. A lease whose expiry is not above it has ended.
   [[nodiscard]] Stamp get_probed_time() const { return probed_time_; }

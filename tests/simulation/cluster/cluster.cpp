@@ -46,6 +46,7 @@ void Machine::crash_process(CrashKind kind) {
   } else {
     spdlog::info("{} loses power", get_name());
     network_.abandon_connections(node_);
+    node_.count_reboot();
   }
   destroy_process(kind);
   node_.crash();

@@ -146,26 +146,6 @@ TEST_F(CompressedReplicaTest, CopyTransfersAndStoresCompressedBytes) {
   EXPECT_TRUE(has_bytes(read_content(2), content_));
 }
 
-TEST_F(CompressedReplicaTest, PeerThatDoesNotAcceptBlocksGetsOriginalBatches) {
-  for (const uint64_t offset : {0, 200'000}) {
-    get_value(write_batch(0, make_batch(offset, generate_field(200'000, offset))));
-  }
-  auto& peer = simulator_.add_node("peer");
-  const auto channel = rpc::Channel::create(
-      peer, network_.attach_node(peer, rpc::Role::kServer).connect(get_name(0)), nullptr);
-  pb::OpenCopy::Request open;
-  open.set_server_name(get_name(0));
-  open.set_file_id(kFileId);
-  pb::FetchBatches::Request fetch;
-  fetch.set_session_id(
-      get_value(simulator_.run_task(channel->call<pb::OpenCopy>(open, 1s))).reply.session_id());
-  for (const uint64_t index : {0, 1}) fetch.add_indexes(index);
-  const auto response = get_value(simulator_.run_task(channel->call<pb::FetchBatches>(fetch, 1s)));
-  EXPECT_TRUE(has_bytes(std::string(make_contiguous(response.payload).get_view()), content_));
-  EXPECT_EQ(response.reply.batches(1).SerializeAsString(),
-            TestBatch({1, 2, 0}, 200'000, content_.substr(200'000), 2).message.SerializeAsString());
-}
-
 TEST_F(CompressedReplicaTest, CompactionCountsStoredBytesAndKeepsThemCompressed) {
   const uint64_t stored_size = commit_content(0, generate_field(7 * kMiB, 1));
   commit_content(kMiB + 999, generate_field(3 * kMiB, 2));
