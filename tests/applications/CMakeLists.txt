@@ -4,6 +4,8 @@ pkg_check_modules(open_mpi QUIET IMPORTED_TARGET ompi-c)
 if(open_mpi_FOUND)
   add_executable(mpi_sync_barrier_sync mpi_sync_barrier_sync.c)
   target_link_libraries(mpi_sync_barrier_sync PRIVATE PkgConfig::open_mpi)
+  add_executable(mpi_file_calls mpi_file_calls.c)
+  target_link_libraries(mpi_file_calls PRIVATE PkgConfig::open_mpi)
 endif()
 
 pkg_check_modules(mpi QUIET IMPORTED_TARGET ompi-c)
