@@ -42,6 +42,9 @@ include(cmake/targets.cmake)
 enable_testing()
 
 file(GLOB component_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt)
+# Ninja starts compilers in this order, and the metadata server has the longest compilations.
+list(PREPEND component_lists ${PROJECT_SOURCE_DIR}/src/metadata/CMakeLists.txt)
+list(REMOVE_DUPLICATES component_lists)
 foreach(component_list ${component_lists})
   cmake_path(GET component_list PARENT_PATH component_directory)
   add_subdirectory(${component_directory})

@@ -4,8 +4,11 @@ PRESET ?= release
 PREFIX ?= /usr/local
 BUILD_DIRECTORY := build/$(PRESET)
 CORE_COUNT := $(shell nproc)
-# Each cluster test runs about a dozen server processes.
-CLUSTER_TEST_JOBS := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
+MEMORY_GIB := $(shell awk '/^MemTotal:/ { print int($$2 / 2^20) }' /proc/meminfo)
+# On average, a system test uses 0.6 cores and 1.3 GiB. On two cores, one test runs at a time.
+SYSTEM_TEST_JOBS ?= $(shell awk 'BEGIN { jobs = int(($(CORE_COUNT) * 5 - 3) / 4); \
+	if (jobs > $(MEMORY_GIB) / 3) jobs = int($(MEMORY_GIB) / 3); print jobs ? jobs : 1 }')
+QUICK_TEST_SECONDS := 4
 PRODUCT_TARGETS := $(patsubst %/CMakeLists.txt,%/all,$(wildcard src/*/CMakeLists.txt))
 FUZZ_SECONDS ?= 30
 # Each soak run simulates seeds that no earlier run has.
@@ -15,19 +18,27 @@ SOAK_SEED_COUNT ?= 50000
 # Debian's interpreter, which has the packaged modules.
 PYTHON := /usr/bin/python3
 PYTEST = LEASEFS_BINARY=$(CURDIR)/$(BUILD_DIRECTORY)/bin/leasefs LEASEFS_LIBRARY_BUILD=$(CURDIR)/build/release \
-	$(PYTHON) -m pytest -n $(CLUSTER_TEST_JOBS) $(PYTEST_FLAGS)
-# The longest tests come first.
+	$(PYTHON) -m pytest -n $(SYSTEM_TEST_JOBS) $(PYTEST_FLAGS)
 CLUSTER_TESTS := tests/history tests/cluster tests/formats tests/unit/api
 APPLICATION_TESTS := tests/applications
 export TSAN_OPTIONS ?= suppressions=$(CURDIR)/tests/support/tsan_suppressions.txt
+# ccache then hashes only relative paths, so all checkouts share its entries.
+export CCACHE_BASEDIR := $(CURDIR)
+export CCACHE_NOHASHDIR := true
 INSTALL_PACKAGES := packaging/install-dependencies
+RUN_UNIT_AND_SYSTEM_TESTS = $(MAKE) --no-print-directory --keep-going \
+	--jobs=$(if $(filter 1,$(SYSTEM_TEST_JOBS)),1,2) \
+	--old-file=build-all --old-file=release-libraries --old-file=releases test-unit test-system
 
 find_files = $(shell find $(wildcard $(1)) -type f \( $(foreach name,$(2),-name '$(name)' -o) -false \))
 CXX_FILES = $(call find_files,src include tests examples,*.h *.hpp *.c *.cpp)
 
-.PHONY: build demo test test-unit test-system test-cluster test-applications soak fuzz lint \
-	format install package build-all release-libraries releases clean
+.PHONY: build demo test test-quick test-unit test-system test-cluster test-applications soak \
+	fuzz lint format install package build-all release-libraries releases clean
+# Several targets write to the same build directory.
+ifeq ($(MAKELEVEL),0)
 .NOTPARALLEL:
+endif
 
 build:
 	@$(INSTALL_PACKAGES) build
@@ -54,11 +65,16 @@ releases:
 demo: build
 	@packaging/run-demo $(BUILD_DIRECTORY)/bin/leasefs
 
-test: test-unit test-system
+test: build-all release-libraries releases
+	$(RUN_UNIT_AND_SYSTEM_TESTS)
+
+test-quick: build-all release-libraries
+	$(RUN_UNIT_AND_SYSTEM_TESTS) CTEST_FLAGS='--label-exclude exhaustive' \
+		PYTEST_FLAGS=--max-duration=$(QUICK_TEST_SECONDS)
 
 # Unit tests, the simulation and the Spin model.
 test-unit: build-all
-	ctest --test-dir $(BUILD_DIRECTORY) -j $(CORE_COUNT) --output-on-failure
+	ctest --test-dir $(BUILD_DIRECTORY) -j $(CORE_COUNT) --output-on-failure $(CTEST_FLAGS)
 
 # Both of the following in one run, so that the short tests overlap the long ones.
 test-system: build-all release-libraries releases
@@ -83,15 +99,18 @@ fuzz:
 	cmake --build --preset fuzz --target fuzzers
 	ctest --test-dir build/fuzz -L fuzz -j $(CORE_COUNT) --output-on-failure
 
-lint:
-	@$(INSTALL_PACKAGES) build test lint
+# clang-tidy checks the unity batches, which takes a fifth of the time. A second pass checks that
+# each file compiles by itself, and runs the checks that depend on which file is the main one.
+lint: build-all
+	@$(INSTALL_PACKAGES) lint
 	cmake --preset lint --log-level=WARNING
 	cmake --build build/lint --target generated_headers
 	@echo clang-format; clang-format-19 --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) -m flake8 --max-line-length 100 --extend-exclude build,dist .
 	$(PYTHON) -m mypy --strict --ignore-missing-imports $(call find_files,tools examples spec,*.py)
 	shellcheck --external-sources .ci/run $$(find packaging -type f -executable)
-	run-clang-tidy-19 -quiet -j $(CORE_COUNT) -p build/lint '^$(CURDIR)/(src|tests|examples)/.*\.(c|cpp)$$'
+	tools/run_clang_tidy.py $(BUILD_DIRECTORY) --checks='-bugprone-suspicious-include'
+	tools/run_clang_tidy.py build/lint --checks='-*,bugprone-suspicious-include,misc-unused-using-decls'
 
 format:
 	@$(INSTALL_PACKAGES) lint

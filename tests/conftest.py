@@ -10,13 +10,15 @@ import pytest
 from support.cluster import Cluster
 from support.etcd_directories import link_etcd_directories_to_tmpfs
 from support.network import enter_private_network, has_network_privileges
-from support.scheduling import DurationRecorder, LongestFirstScheduling
+from support.scheduling import DurationRecorder, LongestFirstScheduling, get_recorded_duration
 
 
 def pytest_addoption(parser):
     parser.addoption("--soak", action="store_true", help="run the long, full-size variants")
     parser.addoption("--record-durations", type=Path, metavar="PATH",
                      help="write the durations to PATH, in the format of tests/durations.json")
+    parser.addoption("--max-duration", type=int, metavar="SECONDS",
+                     help="run only the tests whose recorded duration is at most SECONDS")
 
 
 def pytest_configure(config):
@@ -24,6 +26,14 @@ def pytest_configure(config):
     durations_path = config.getoption("--record-durations")
     if durations_path and not hasattr(config, "workerinput"):
         config.pluginmanager.register(DurationRecorder(durations_path))
+
+
+def pytest_collection_modifyitems(config, items):
+    max_seconds = config.getoption("--max-duration")
+    if max_seconds is not None:
+        config.hook.pytest_deselected(
+            items=[item for item in items if get_recorded_duration(item.nodeid) > max_seconds])
+        items[:] = [item for item in items if get_recorded_duration(item.nodeid) <= max_seconds]
 
 
 def pytest_xdist_make_scheduler(config, log):

@@ -8,7 +8,6 @@ import time
 import pytest
 
 from history import clock, content
-from history.checker import check_history
 from history.events import HistoryLog, load_operations
 from history.scenarios import calls, descriptors  # noqa: F401 (registers the scenarios)
 from history.scenarios.builder import PATH, SCENARIOS, HistoryBuilder

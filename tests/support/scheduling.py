@@ -4,6 +4,7 @@ Durations are keyed by the name of the test function, so they survive moves and 
 """
 
 import collections
+import functools
 import json
 import math
 from pathlib import Path
@@ -20,10 +21,13 @@ def get_function_name(node_id: str) -> str:
     return node_id.partition("[")[0].rpartition("::")[2]
 
 
-def sort_by_duration(node_ids: list[str], durations: dict[str, int]) -> list[int]:
-    """Returns the indices of `node_ids`, by descending duration."""
-    return sorted(range(len(node_ids)), key=lambda index: -durations.get(
-        get_function_name(node_ids[index]), UNKNOWN_DURATION_SECONDS))
+@functools.cache
+def load_durations() -> dict[str, int]:
+    return json.loads(DURATIONS_PATH.read_text())
+
+
+def get_recorded_duration(node_id: str) -> int:
+    return load_durations().get(get_function_name(node_id), UNKNOWN_DURATION_SECONDS)
 
 
 class LongestFirstScheduling(LoadScheduling):
@@ -37,7 +41,8 @@ class LongestFirstScheduling(LoadScheduling):
             if not self._check_nodes_have_same_collection():
                 return
             self.collection = next(iter(self.node2collection.values()))
-            self.pending = sort_by_duration(self.collection, json.loads(DURATIONS_PATH.read_text()))
+            self.pending = sorted(range(len(self.collection)),
+                                  key=lambda index: -get_recorded_duration(self.collection[index]))
             for node in self.nodes:
                 self._send_tests(node, 1)
         # The worker with the longest first test gets the shortest second one.

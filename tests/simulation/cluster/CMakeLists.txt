@@ -12,5 +12,7 @@ if(LEASEFS_SANITIZERS)
 else()
   set(seeds_per_core 125)
 endif()
-add_test(NAME simulated_cluster COMMAND leasefs_simulate --count-per-job ${seeds_per_core})
-set_tests_properties(simulated_cluster PROPERTIES RUN_SERIAL TRUE)
+# It uses every core and no real time, so it yields to the tests that run beside it.
+add_test(NAME simulated_cluster
+         COMMAND chrt --idle 0 $<TARGET_FILE:leasefs_simulate> --count-per-job ${seeds_per_core})
+set_tests_properties(simulated_cluster PROPERTIES LABELS exhaustive)

@@ -1,1 +1,1 @@
-leasefs_add_test(data leasefs_data leasefs_simulation)
+leasefs_add_test(data leasefs_data leasefs_simulation SHARD_COUNT 4)

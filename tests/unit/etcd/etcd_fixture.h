@@ -42,8 +42,9 @@ class EtcdFixture : public testing::Test {
   }
 
   void start_member(size_t index) {
+    auto program = system::get_program_path().replace_filename("leasefs");
     members[index].emplace(*system::ChildProcess::start(
-        {LEASEFS_PROGRAM, "etcd", "run", "--config", get_node(index).get_config_path()}));
+        {program, "etcd", "run", "--config", get_node(index).get_config_path()}));
   }
 
   // Evaluates `operation` in the runtime, and awaits its Future or Task.

@@ -1,0 +1,55 @@
+# CI time
+
+`.ci/run` took 48 minutes on 32 cores, after the system tests had grown to 1,775 cases and the sources to 588 files.
+The figures here are from a 32-core virtual machine that other builds and tests kept at a load average of 40 to 150, so they are upper bounds.
+
+## Where the time goes
+
+| Work | CPU time | Note |
+| --- | --- | --- |
+| System tests | 10,400 s | 16,400 s of test time, so 0.63 cores for each worker. The longest case takes 172 s |
+| Of these, the sanitizer pass repeats | | 3,400 s of test time without sanitizers |
+| Simulation, 4,000 seeds | 760 s | Extrapolated from 30 seeds |
+| Release build | 1,930 s | 3,100 s when all cores compile |
+| clang-tidy, file by file | About 18,000 s | Extrapolated from 30 s for each file |
+
+16 workers had at most 14 GiB resident, besides 0.4 GiB of tmpfs for each. The largest test has 4.5 GiB.
+
+The guess that the tests only wait was partly wrong. An idle cluster uses 0.45 cores, of which its three etcd members use 0.33, and etcd
+had half of the CPU time that sampling attributed to processes. So the suite cannot take much less than 330 s on 32 cores, and more than
+about 40 workers would only take the slack from the fault tests. `GOMAXPROCS=2` for etcd gained nothing.
+
+## Changes
+
+| Change | Gain by itself |
+| --- | --- |
+| 39 workers instead of 8 | By calculation, 420 s instead of 2,050 s |
+| Single tests are dispatched, the longest first | pytest-xdist's first chunk of 52 cases had put all histories on one worker: about 900 s. Now the longest case is the bound |
+| CTest runs beside pytest, with the simulation and Spin at idle priority | CTest's time, of which `etcd_test` alone was 122 s |
+| `etcd_test`, `data_test` and `metadata_test` have four shards | They took 122, 51 and 53 s, too long for `make test-quick` |
+| The sanitizer pass runs beside the other tests, with 12 workers | Its whole time, if its build is cached |
+| Unity builds, in batches of 8 files | 1,930 instead of 4,180 CPU-s |
+| clang-tidy reads the batches | 37 and 51 s for two batches, instead of about 240 s |
+| clang-tidy's results are cached by the hash of all inputs | An unchanged file costs only its share of one `clang-scan-deps` run |
+| ccache gets `base_dir` from the Makefile, and no object holds the checkout's path | In another directory, 126 of 127 objects were hits. The last had a path in a macro, and now finds it at run time |
+| The earlier releases' programs are cached by commit | Three builds |
+| etcd's directories are on tmpfs | No time; it costs about 0.2 CPU-s for each cluster. It keeps other tests' syncs from expiring a leader lease |
+
+In a batch no source file is the main file, so `misc-unused-using-decls` and some compiler warnings see nothing, and a missing `#include` can
+go unnoticed. A second pass of clang-tidy therefore parses each file by itself, with only the checks that depend on the main file.
+
+Durations are recorded by function name, for the longest of its cases. That needs no update after a move or a new parameter.
+
+A cold build took 148 s, where its CPU time allows 97 s. The guess that `protoc` waited for linked libraries was wrong: it had finished after 0.3 s.
+The batch with `active_service.cpp` takes 100 s and started after 32 s, and `etcd_test` was compiled only after the program had been linked, for
+another 15 s. That batch now starts first, and only the link of `etcd_test` waits.
+
+Rejected: precompiled headers saved only 25% of the compile time, and `-O1` only 10%.
+
+## Failures under load
+
+One run of all system tests, with 16 workers at that load, showed no failure from timing.
+
+- A shell makes background jobs ignore `SIGINT`, and the sanitizer pass is now such a job, so `.ci/run` resets it. Under `nohup`,
+  `test_put_that_is_interrupted_without_input` fails for `SIGHUP` in the same way.
+- The links to tmpfs first broke every partitionable cluster, whose harness took them for existing nodes.
