@@ -12,7 +12,6 @@
 #include "admin/trash_connection.h"
 #include "admin/tree_walk.h"
 #include "protocol/placement.h"
-#include "protocol/stripe_record.h"
 #include "protocol/system_attributes.h"
 
 namespace leasefs::admin {
@@ -45,70 +44,22 @@ std::string find_replica_problem(const Inspection& inspection, uint64_t version,
   return {};
 }
 
-// False if a batch of `commit` in [first_sequence, end_sequence) is on no replica of `calls`. A
-// replica reports only a count, and several may store the same batch, so the range is bisected
-// until the counts decide.
-bool may_store_batches(AdminClient& admin_client, std::vector<InspectionCall> calls,
-                       StripeRecord commit, uint32_t first_sequence, uint32_t end_sequence) {
-  pb::StripeRecords prefixes;
-  for (const uint32_t batch_count : {first_sequence, end_sequence}) {
-    commit.batch_count = batch_count;
-    append_stripe_record(commit, prefixes);
-  }
-  for (InspectionCall& call : calls) *call.request.mutable_records() = prefixes;
-  const uint32_t required_count = end_sequence - first_sequence;
-  uint64_t total_count = 0;
-  for (const Inspection& inspection : admin_client.call_data_servers<pb::InspectReplica>(calls)) {
-    if (!inspection || inspection->reply.batch_counts_size() != 2) return true;
-    const uint32_t count = inspection->reply.batch_counts(1) - inspection->reply.batch_counts(0);
-    if (count >= required_count) return true;
-    total_count += count;
-  }
-  if (total_count < required_count) return false;
-  const uint32_t middle_sequence = first_sequence + required_count / 2;
-  return may_store_batches(admin_client, calls, commit, middle_sequence, end_sequence) &&
-         may_store_batches(admin_client, calls, commit, first_sequence, middle_sequence);
-}
-
 // What is stored of a stripe of which no replica is in sync and up.
 struct ReplicaSearch {
   std::vector<std::string>* problems = nullptr;
   std::set<std::string> holder_names;
   std::set<std::string> unavailable_names;  // Servers that may have a replica.
-  uint64_t trimmed_version = 0;  // A replica below it lacks records that nobody can send again.
-  pb::StripeRecords records;     // The last ones after `trimmed_version`.
-  std::map<int, uint32_t> max_batch_counts;  // By index in `records`, on any one replica.
-  std::vector<InspectionCall> calls;         // For the replicas that exist.
 
-  void add_result(const std::string& server_name, const InspectionCall& call,
-                  const Inspection& inspection) {
+  void add_result(const std::string& server_name, const Inspection& inspection) {
     if (!inspection) {
       unavailable_names.insert(server_name);
-      return;
-    }
-    const pb::InspectReplica::Reply& replica = inspection->reply;
-    if (!replica.exists()) return;
-    calls.push_back(call);
-    if (replica.readable_version() >= trimmed_version) holder_names.insert(server_name);
-    const auto& counts = replica.batch_counts();
-    for (int index = 0; index < counts.size(); ++index) {
-      max_batch_counts[index] = std::max(max_batch_counts[index], counts[index]);
+    } else if (inspection->reply.exists()) {
+      holder_names.insert(server_name);
     }
   }
 
-  [[nodiscard]] bool lacks_committed_batches(AdminClient& admin_client) const {
-    const auto decoded = decode_stripe_records(records);
-    return decoded && std::ranges::any_of(max_batch_counts, [&](const auto& entry) {
-             const auto [index, count] = entry;
-             if (index >= std::ssize(*decoded)) return false;
-             const StripeRecord& record = (*decoded)[index];
-             return record.kind == pb::RECORD_COMMIT && count < record.batch_count &&
-                    !may_store_batches(admin_client, calls, record, 0, record.batch_count);
-           });
-  }
-
-  [[nodiscard]] std::string describe_result(AdminClient& admin_client) const {
-    if (!holder_names.empty() && !lacks_committed_batches(admin_client)) {
+  [[nodiscard]] std::string describe_result() const {
+    if (!holder_names.empty()) {
       return fmt::format("no replica is in sync and up, but data is stored on {}",
                          fmt::join(holder_names, ", "));
     }
@@ -122,11 +73,6 @@ struct ReplicaSearch {
                        fmt::join(names, ", "));
   }
 };
-
-pb::StripeRecords get_latest_records(const pb::DescribeLayout::Reply& layout, uint32_t stripe) {
-  const auto entry = layout.latest_records().find(stripe);
-  return entry != layout.latest_records().end() ? entry->second : pb::StripeRecords();
-}
 
 // True if `server` may store replicas that it cannot report.
 bool is_server_unavailable(const pb::DataServerStatus& server) {
@@ -161,14 +107,8 @@ class ReplicaComparison {
       }
       replica_count += usable_count;
       if (usable_count == 0) {
-        // A retired or syncing replica may have the data, as after a restore.
-        const auto trimmed = layout.trimmed_versions().find(stripe);
-        searches_[{layout.attributes().file_id(), stripe}] = {
-            &problems,
-            {},
-            unavailable_names_,
-            trimmed == layout.trimmed_versions().end() ? 0 : trimmed->second,
-            get_latest_records(layout, stripe)};
+        // A retired or syncing replica may have the data.
+        searches_[{layout.attributes().file_id(), stripe}] = {&problems, {}, unavailable_names_};
         for (const auto& [server_id, state] : placement.stripes[stripe].replicas) {
           if (servers_[server_id].is_up()) add_inspection({&layout, &problems, stripe, server_id});
         }
@@ -186,11 +126,10 @@ class ReplicaComparison {
     const auto inspections = admin_client_.call_data_servers<pb::InspectReplica>(calls);
     std::map<std::pair<FileId, uint32_t>, uint32_t> digests;
     for (size_t index = 0; const auto& [layout, problems, stripe, server_id] : replicas_) {
-      const InspectionCall& call = calls[index];
       const Inspection& inspection = inspections[index++];
       const std::pair key(layout->attributes().file_id(), stripe);
       if (const auto search = searches_.find(key); search != searches_.end()) {
-        search->second.add_result(servers_[server_id].name(), call, inspection);
+        search->second.add_result(servers_[server_id].name(), inspection);
         continue;
       }
       const pb::FileView& view = layout->view();
@@ -207,7 +146,7 @@ class ReplicaComparison {
     replicas_.clear();
     for (const auto& [key, search] : std::exchange(searches_, {})) {
       search.problems->push_back(
-          fmt::format("stripe {}: {}", key.second, search.describe_result(admin_client_)));
+          fmt::format("stripe {}: {}", key.second, search.describe_result()));
     }
   }
 
@@ -224,7 +163,6 @@ class ReplicaComparison {
     call.address = servers_[replica.server_id].address();
     call.request.set_file_id(replica.layout->attributes().file_id());
     call.request.set_stripe(replica.stripe);
-    *call.request.mutable_records() = get_latest_records(*replica.layout, replica.stripe);
     replicas_.push_back(replica);
   }
 
@@ -285,7 +223,7 @@ class ConsistencyChecker {
   using Orphans = std::set<std::pair<std::string, FileId>>;
 
   Status refresh_servers() {
-    // The server map does not show which servers have yet to report after a restore.
+    // The server map shows neither drains nor failed disks.
     ASSIGN_OR_RETURN(const auto status, admin_client_.call<pb::GetStatus>({}));
     unavailable_names_.clear();
     drained_names_.clear();

@@ -4,23 +4,18 @@
 #include <thread>
 
 #include "admin/local_destination.h"
-#include "cli/metadata_settings.h"
+#include "cli/archive_directory.h"
+#include "cli/metadata_store.h"
 #include "cli/output.h"
-#include "cluster/key_directory.h"
-#include "etcd/store/store.h"
 #include "journal/backup.h"
 #include "journal/format.h"
 #include "metadata/restore/backup.h"
-#include "system/files.h"
 
 namespace leasefs::cli {
 namespace {
 
 // Longer than a heartbeat interval and an election, so a running server changes the journal.
 constexpr Duration kIdleCheckDuration = 2s;
-// A restore usually follows the start of new etcd members, which must first elect a leader.
-constexpr Duration kConnectTimeout = 30s;
-constexpr Duration kConnectRetryDelay = 100ms;
 
 // Clients and data servers refuse a term below one that they have seen. An election takes a second,
 // so the Unix time is also above the terms that followed an earlier restore of the same backup.
@@ -31,10 +26,8 @@ uint64_t choose_restored_term(const journal::Backup& backup, const Runtime& runt
 
 class BackupCommand {
  public:
-  explicit BackupCommand(CLI::App& command) : settings_(command) {
-    metadata_.add_to(settings_);
-    settings_.restrict_to({"etcd_endpoints", "key_file"});
-    command.add_option("FILE", path_, "The backup file")->required();
+  BackupCommand(CLI::App& command, const std::string& path_description) : store_(command) {
+    command.add_option("FILE", path_, path_description)->required();
     command.add_flag("--json", is_json_, "Print the result as JSON");
   }
 
@@ -45,9 +38,8 @@ class BackupCommand {
   }
 
   Status save_backup() {
-    ASSIGN_OR_RETURN(uint64_t last_index, connect_to_store());
-    if (last_index == 0) return make_error(ErrorCode::kNotFound, "etcd holds no metadata");
-    ASSIGN_OR_RETURN(auto backup, runtime_->run_task(journal::read_backup(*store_, last_index)));
+    RETURN_IF_ERROR(store_.connect());
+    ASSIGN_OR_RETURN(const journal::Backup backup, store_.read_backup());
     ASSIGN_OR_RETURN(std::string bytes, journal::encode_backup(backup));
     ASSIGN_OR_RETURN(const auto file, admin::LocalDestination::open(path_, S_IRUSR | S_IWUSR));
     std::FILE* const output = file->is_stream() ? stderr : stdout;
@@ -59,41 +51,39 @@ class BackupCommand {
   }
 
   Status restore_backup() {
-    ASSIGN_OR_RETURN(std::string bytes, system::read_file(path_));
-    Result<journal::Backup> backup = journal::decode_backup(bytes);
-    if (!backup) {
-      return make_error(backup.error().code, "{} is not a usable backup: {}", path_,
-                        backup.error().message);
-    }
-    std::vector<std::string> records(backup->records().begin(), backup->records().end());
-    ASSIGN_OR_RETURN(uint64_t last_index, connect_to_store());
+    ASSIGN_OR_RETURN(const journal::Backup backup, load_backup(path_));
+    ASSIGN_OR_RETURN(const auto settings, metadata::read_settings(backup));
+    RETURN_IF_ERROR(store_.connect());
+    ASSIGN_OR_RETURN(const uint64_t last_index, store_.read_last_index());
+    RealRuntime& runtime = store_.get_runtime();
     pb::RestoreIdentity restore;
-    restore.set_number(restore_number_);
-    restore.set_id(runtime_->generate_random());
+    restore.set_number(restore_number_ != 0 ? restore_number_ : choose_restore_number(settings));
+    restore.set_id(runtime.generate_random() / 2);  // Each attempt to finish it adds 1.
     ASSIGN_OR_RETURN(std::string state,
-                     metadata::prepare_restored_state(backup->state(), records, restore,
-                                                      runtime_->get_wall_time_ns()));
+                     metadata::prepare_restored_state(backup, restore, runtime.get_wall_time_ns()));
     if (last_index != 0) RETURN_IF_ERROR(check_replaceable(last_index));
-    RETURN_IF_ERROR(runtime_->run_task(store_->erase_all()));
-    RETURN_IF_ERROR(runtime_->run_task(journal::initialize_store(
-        *store_, choose_restored_term(*backup, *runtime_), std::move(state))));
-    print_result("Restored", *backup, bytes.size());
+    const size_t size = state.size();
+    RETURN_IF_ERROR(runtime.run_task(store_.get_store().erase_all()));
+    RETURN_IF_ERROR(runtime.run_task(journal::initialize_store(
+        store_.get_store(), choose_restored_term(backup, runtime), std::move(state))));
+    print_result("Restored", backup, size);
+    if (!is_json_) {
+      fmt::print("Start all servers, and then run `leasefs metadata finish-restore`\n");
+    }
     return {};
   }
 
  private:
-  // Returns the index of the last entry.
-  Result<uint64_t> connect_to_store() {
-    RETURN_IF_ERROR(settings_.load_values());
-    ASSIGN_OR_RETURN(rpc::Key key, cluster::load_server_key(metadata_.server.key_file));
-    ASSIGN_OR_RETURN(etcd::TlsCredentials credentials, etcd::issue_credentials(key));
-    store_.emplace(client_.emplace(runtime_.emplace(1), metadata_.etcd_endpoints, credentials));
-    LocalTime deadline = runtime_->get_time() + kConnectTimeout;
-    while (true) {
-      Result<uint64_t> index = runtime_->run_task(store_->read_last_index());
-      if (index || runtime_->get_time() > deadline) return index;
-      std::this_thread::sleep_for(kConnectRetryDelay);
-    }
+  // Disks refuse the number of a restore that they have joined. Without usable metadata in etcd,
+  // only they know of one after the backup.
+  uint32_t choose_restore_number(const metadata::stored::Settings& backup_settings) {
+    const uint32_t number = backup_settings.restore().number() + 1;
+    const auto replaced = store_.read_backup().and_then(metadata::read_settings);
+    if (!replaced || replaced->cluster_id() != backup_settings.cluster_id()) return number;
+    const bool is_joined =
+        !replaced->has_pending_restore() ||
+        replaced->pending_restore().first_restore_id() != replaced->restore().id();
+    return std::max(number, replaced->restore().number() + (is_joined ? 1 : 0));
   }
 
   Status check_replaceable(uint64_t last_index) {
@@ -101,7 +91,7 @@ class BackupCommand {
       return make_error(ErrorCode::kExists, "etcd already holds metadata; --force replaces it");
     }
     std::this_thread::sleep_for(kIdleCheckDuration);
-    ASSIGN_OR_RETURN(uint64_t later_index, runtime_->run_task(store_->read_last_index()));
+    ASSIGN_OR_RETURN(const uint64_t later_index, store_.read_last_index());
     if (later_index == last_index) return {};
     return make_error(ErrorCode::kNotPermitted, "a metadata server is running; stop all of them");
   }
@@ -117,15 +107,11 @@ class BackupCommand {
     }
   }
 
-  Settings settings_;
-  MetadataSettings metadata_;
+  MetadataStore store_;
   std::string path_;
   uint32_t restore_number_ = 0;
   bool is_forced_ = false;
   bool is_json_ = false;
-  std::optional<RealRuntime> runtime_;
-  std::optional<etcd::EtcdClient> client_;
-  std::optional<etcd::Store> store_;
 };
 
 }  // namespace
@@ -136,14 +122,19 @@ void add_backup_commands(CLI::App& app) {
   group.require_subcommand(1);
 
   CLI::App& backup = *group.add_subcommand("backup", "Save the metadata of a running cluster");
-  set_action(backup,
-             [state = std::make_shared<BackupCommand>(backup)] { return state->save_backup(); });
+  set_action(backup, [state = std::make_shared<BackupCommand>(backup, "The backup file")] {
+    return state->save_backup();
+  });
 
   CLI::App& restore =
       *group.add_subcommand("restore", "Load a backup into etcd while no metadata server runs");
-  auto state = std::make_shared<BackupCommand>(restore);
+  auto state = std::make_shared<BackupCommand>(
+      restore, "A backup file, an archive directory, or one of its files");
   state->add_restore_options(restore);
   set_action(restore, [state] { return state->restore_backup(); });
+
+  add_finish_restore_command(group);
+  add_archive_command(group);
 }
 
 }  // namespace leasefs::cli

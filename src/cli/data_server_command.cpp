@@ -92,7 +92,9 @@ class DataServerCommand {
     options_.name = server_.name;
     options_.listen_address = server_.listen_address;
     options_.ticket_key = process->get_ticket_key();
-    if (options_.advertised_address.empty()) options_.advertised_address = replace_wildcard_host();
+    if (options_.advertised_address.empty()) {
+      options_.advertised_address = server_.replace_wildcard_host().value_or("");
+    }
     Status status = process->run_server<data::DataServer>(
         [&] {
           auto server = data::DataServer::start(runtime, process->get_network(), disks,
@@ -108,13 +110,6 @@ class DataServerCommand {
   }
 
  private:
-  // Returns the listen address with the host's name, or nothing if clients can use the bound one.
-  [[nodiscard]] std::string replace_wildcard_host() const {
-    const std::string& address = server_.listen_address;
-    if (!address.starts_with("0.0.0.0:") && !address.starts_with("[::]:")) return {};
-    return get_host_name() + address.substr(address.rfind(':'));
-  }
-
   Settings settings_;
   ServerSettings server_;
   data::DataServerOptions options_;

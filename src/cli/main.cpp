@@ -79,6 +79,7 @@ void add_subcommands(CLI::App& app) {
   leasefs::cli::add_metadata_server_command(app);
   leasefs::cli::add_data_server_command(app);
   leasefs::cli::add_backup_commands(app);
+  leasefs::cli::add_lost_found_commands(app);
   make_numbers_decimal(app);
 }
 

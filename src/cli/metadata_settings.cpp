@@ -57,6 +57,7 @@ Result<metadata::MetadataServerOptions> MetadataSettings::build_options() const 
   }
   result.name = server.name;
   result.listen_address = server.listen_address;
+  result.advertised_address = server.replace_wildcard_host().value_or(server.listen_address);
   result.mirror_count = mirror_count;
   result.stripe_unit = stripe_unit;
   return result;

@@ -42,6 +42,11 @@ void ServerSettings::add_to(Settings& settings, uint64_t max_default_thread_coun
   settings.add_setting("io_threads", io_thread_count, "Number of network threads");
 }
 
+std::optional<std::string> ServerSettings::replace_wildcard_host() const {
+  if (!listen_address.starts_with("0.0.0.0:") && !listen_address.starts_with("[::]:")) return {};
+  return get_host_name() + listen_address.substr(listen_address.rfind(':'));
+}
+
 Result<std::unique_ptr<ServerProcess>> ServerProcess::create(const ServerSettings& settings) {
   RETURN_IF_ERROR(check_range("io_threads", settings.io_thread_count, 1, kMaxIoThreadCount));
   ASSIGN_OR_RETURN(rpc::Key key, cluster::load_server_key(settings.key_file));

@@ -21,6 +21,8 @@ struct ServerSettings {
 
   // The default thread count is the number of usable cores, up to `max_default_thread_count`.
   void add_to(Settings& settings, uint64_t max_default_thread_count);
+  // Returns the listen address with the host's name, or nothing if peers can use the bound one.
+  [[nodiscard]] std::optional<std::string> replace_wildcard_host() const;
 };
 
 class ServerProcess {

@@ -10,6 +10,7 @@ inline Json describe_cluster(const pb::GetStatus::Reply& status) {
   return {{"active_metadata_server", status.active_metadata_server()},
           {"term", status.term()},
           {"in_grace", status.in_grace()},
+          {"is_restoring", status.is_restoring()},
           {"client_count", status.client_count()},
           {"unreclaimed_client_count", status.unreclaimed_client_count()},
           {"layout_count", status.layout_count()},

@@ -1,64 +1,65 @@
 #include "journal/backup.h"
 
-#include "journal/replayer.h"
-
 namespace leasefs::journal {
 namespace {
 
 constexpr int kMaxReadAttemptCount = 3;
 
-class BackupCollector final : public StateMachine {
- public:
-  explicit BackupCollector(Backup& backup) : backup_(backup) {}
+}  // namespace
 
-  Status apply_record(std::string_view record) override {
-    backup_.add_records(std::string(record));
-    return {};
-  }
-  Status restore_state(std::string_view bytes) override {
-    backup_.set_state(std::string(bytes));
-    backup_.clear_records();
-    return {};
-  }
-  // A Replayer calls none of these.
-  std::string serialize_state() override { return {}; }
-  void start_term(uint64_t /*term*/) override {}
-  void end_term() override {}
+Status BackupReader::apply_record(std::string_view record) {
+  backup_.add_records(std::string(record));
+  return {};
+}
 
- private:
-  Backup& backup_;
-};
+Status BackupReader::restore_state(std::string_view bytes) {
+  backup_.set_state(std::string(bytes));
+  backup_.clear_records();
+  return {};
+}
 
-Task<Result<Backup>> collect_backup(Store& store, uint64_t minimum_index) {
-  Backup backup;
-  BackupCollector collector(backup);
-  Replayer replayer(store, collector);
-  CO_RETURN_IF_ERROR(co_await replayer.load_snapshot());
-  while (replayer.get_position().index < minimum_index) {
-    Result<size_t> entry_count = co_await replayer.replay_entries(0s);
+Backup BackupReader::take_backup() {
+  backup_.set_index(replayer_.get_position().index);
+  backup_.set_term(replayer_.get_position().term);
+  return std::exchange(backup_, {});
+}
+
+Task<Status> BackupReader::replay_journal(uint64_t minimum_index) {
+  CO_RETURN_IF_ERROR(co_await replayer_.load_snapshot());
+  while (replayer_.get_position().index < minimum_index) {
+    Result<size_t> entry_count = co_await replayer_.replay_entries(0s);
     if (has_error(entry_count, ErrorCode::kTrimmed)) {
-      CO_RETURN_IF_ERROR(co_await replayer.load_snapshot());
+      CO_RETURN_IF_ERROR(co_await replayer_.load_snapshot());
     } else if (!entry_count) {
       co_return tl::unexpected(entry_count.error());
     } else if (*entry_count == 0) {
       co_return make_error(ErrorCode::kNotFound, "the journal ends before entry {}", minimum_index);
     }
   }
-  backup.set_index(replayer.get_position().index);
-  backup.set_term(replayer.get_position().term);
-  co_return backup;
+  co_return Status();
 }
 
-}  // namespace
+Task<Result<Backup>> BackupReader::read_backup(uint64_t minimum_index) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    const Status status = co_await replay_journal(minimum_index);
+    if (status) co_return take_backup();
+    const bool is_damaged =
+        has_error(status, ErrorCode::kCorrupt) || has_error(status, ErrorCode::kNotFound);
+    if (!is_damaged || attempt_count == kMaxReadAttemptCount) {
+      co_return tl::unexpected(status.error());
+    }
+    store_.avoid_last_replica();
+  }
+}
+
+Task<Result<Backup>> BackupReader::read_increment(Duration wait) {
+  CO_RETURN_IF_ERROR(co_await replayer_.replay_entries(wait));
+  co_return take_backup();
+}
 
 Task<Result<Backup>> read_backup(Store& store, uint64_t minimum_index) {
-  for (int attempt_count = 1;; ++attempt_count) {
-    Result<Backup> backup = co_await collect_backup(store, minimum_index);
-    const bool is_damaged =
-        has_error(backup, ErrorCode::kCorrupt) || has_error(backup, ErrorCode::kNotFound);
-    if (!is_damaged || attempt_count == kMaxReadAttemptCount) co_return backup;
-    store.avoid_last_replica();
-  }
+  BackupReader reader(store);
+  co_return co_await reader.read_backup(minimum_index);
 }
 
 // Entry 1 claims the store. It does not decode, so no Journal can lead until the snapshot covers

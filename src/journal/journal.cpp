@@ -164,6 +164,10 @@ Task<> Journal::wait_for_lease_renewal() {
   return implementation_->get_leader().wait_for_lease_renewal();
 }
 
+void Journal::resign() {
+  implementation_->get_leader().resign();
+}
+
 bool Journal::has_leader_lease() const {
   return implementation_->get_leader().has_leader_lease();
 }

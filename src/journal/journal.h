@@ -83,6 +83,8 @@ class Journal {
   // heartbeat. Unlike the leader lease, that proves leadership even if this node's clock has
   // stopped.
   Task<> wait_for_lease_renewal();
+  // Ends the term soon. Records that are not stored by then are lost.
+  void resign();
   // True if no other node can have led since the last stored record.
   [[nodiscard]] bool has_leader_lease() const;
   // No other node starts a term before this time.

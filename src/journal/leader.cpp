@@ -88,7 +88,7 @@ Duration Leader::select_offer_delay() {
 }
 
 Task<Error> Leader::run_term() {
-  while (true) {
+  while (!has_resigned_) {
     Duration idle_time = last_append_time_ + options_.heartbeat_interval - runtime_.get_time();
     if (queue_.empty() && idle_time > 0s) co_await record_queued_.wait(idle_time);
     if (!captured_state_ && snapshotter_.is_due_on_leader(position_)) {
@@ -101,6 +101,7 @@ Task<Error> Leader::run_term() {
       captured_state_.reset();
     }
   }
+  co_return Error{ErrorCode::kNotActive, "this server has resigned"};
 }
 
 // Only the standbys honor the longer lease, and the next entry ends it.

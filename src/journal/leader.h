@@ -29,6 +29,7 @@ class Leader {
   Task<> wait_until_durable();
   void run_when_durable(Callback callback);
   Task<> wait_for_lease_renewal();
+  void resign() { has_resigned_ = true; }
   [[nodiscard]] bool has_leader_lease() const {
     return is_satisfied({.record_count = 0, .call_time = runtime_.get_time()});
   }
@@ -74,6 +75,7 @@ class Leader {
   LocalTime next_warning_time_;
   LocalTime next_offer_time_;
   uint64_t speculative_offer_count_ = 0;
+  bool has_resigned_ = false;
 
   std::deque<std::string> queue_;
   size_t front_offset_ = 0;  // The bytes of the first queued record that earlier entries hold.

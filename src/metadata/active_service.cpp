@@ -219,11 +219,13 @@ void ActiveService::add_handlers() {
   add_handler<pb::ListTrash>(kNewWorkWithoutLease, trash_, &TrashService::list_entries);
   add_handler<pb::Undelete>(kNewWorkWithoutLease, trash_, &TrashService::restore_entries);
   add_handler<pb::PurgeTrash>(kNewWorkWithoutLease, trash_, &TrashService::purge_entries);
+  add_handler<pb::ListLostFiles>(kOperator, lost_found_, &LostFoundService::list_files);
+  add_handler<pb::RecoverLostFile>(kOperator, lost_found_, &LostFoundService::recover_file);
+  add_handler<pb::RemoveLostFile>(kOperator, lost_found_, &LostFoundService::remove_file);
   add_handler<pb::SetKeyPolicy>(kOperator, keys_, &KeyService::set_policy);
   add_handler<pb::ListKeys>(kOperator, keys_, &KeyService::list_keys);
 
   add_handler<pb::Register>(kServer, control_, &ControlService::register_server);
-  add_handler<pb::ReportInventory>(kServer, control_, &ControlService::process_inventory);
   add_handler<pb::Heartbeat>(kServer, control_, &ControlService::process_heartbeat);
   add_handler<pb::ForwardNotices>(kServer, layouts_, &LayoutService::record_notices);
 

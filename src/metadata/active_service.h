@@ -20,6 +20,7 @@
 #include "metadata/operator_service.h"
 #include "metadata/quota/pending_deletions.h"
 #include "metadata/quota/quota_service.h"
+#include "metadata/restore/lost_found_service.h"
 #include "metadata/servers/control_service.h"
 #include "metadata/space/space_service.h"
 #include "metadata/status_service.h"
@@ -103,6 +104,7 @@ class ActiveService {
   QuotaGrants quota_grants_{term_, sessions_, space_};
   QuotaService quotas_{term_, quota_grants_};
   TrashService trash_{term_, directory_leases_};
+  LostFoundService lost_found_{term_};
   CommandAttributes command_attributes_{term_, attributes_, trash_};
   KeyService keys_{term_, sessions_, leases_, fences_, servers_, directory_leases_};
   SyncReadService sync_reads_{term_, sessions_, recalls_, encoder_};

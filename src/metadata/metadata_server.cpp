@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "metadata/active_service.h"
+#include "metadata/restore/restore_service.h"
 #include "metadata/servers/handover_policy.h"
 #include "metadata/state/snapshot.h"
 #include "protocol/clock_readings.pb.h"
@@ -52,7 +53,7 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
     return {};
   }
 
-  [[nodiscard]] bool is_active() const override { return service_.has_value(); }
+  [[nodiscard]] bool is_active() const override { return term_ != nullptr; }
   void update_gauges() override {
     if (service_) service_->update_gauges();
   }
@@ -65,16 +66,26 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
   };
 
   Status apply_record(std::string_view record) override {
-    return apply_serialized_record(state_, record);
+    RETURN_IF_ERROR(apply_serialized_record(state_, record));
+    return state_.legacy.check_exact();
   }
   std::string serialize_state() override { return serialize_snapshot(state_); }
-  Status restore_state(std::string_view bytes) override { return restore_snapshot(bytes, state_); }
+  Status restore_state(std::string_view bytes) override {
+    RETURN_IF_ERROR(restore_snapshot(bytes, state_));
+    return state_.legacy.check_exact();
+  }
 
   void start_term(uint64_t term) override {
     spdlog::info("{} is active in term {} with {} inodes, {} clients and {} layouts", options_.name,
                  term, state_.inodes.size(), state_.clients.size(), state_.layouts.size());
     handover_policy_.record_term_start();
-    service_.emplace(runtime_, journal_, state_, options_, metrics_, term, *dispatcher_);
+    if (state_.settings.has_pending_restore()) {
+      restore_service_.emplace(runtime_, journal_, state_, options_, metrics_, term, *dispatcher_);
+      term_ = &restore_service_->get_term();
+    } else {
+      service_.emplace(runtime_, journal_, state_, options_, metrics_, term, *dispatcher_);
+      term_ = &service_->get_term();
+    }
     activated_.notify_all();
   }
 
@@ -84,7 +95,9 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
     server_.close_channels();
     // Cancels every running request. The new dispatcher has the address that `server_` refers to.
     dispatcher_.emplace();
+    term_ = nullptr;
     service_.reset();
+    restore_service_.reset();
     metrics_.reset_gauges();
     add_link_handlers();
   }
@@ -98,7 +111,7 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
   }
   size_t count_waiting_peers() override { return handover_policy_.count_waiting_peers(); }
 
-  int64_t get_leader_time() override { return service_ ? service_->get_term().get_time() : 0; }
+  int64_t get_leader_time() override { return term_ ? term_->get_time() : 0; }
   void record_leader_time(uint64_t term, int64_t time) override {
     leader_readings_[term] = {time, runtime_.get_time()};
     if (leader_readings_.size() > kMaxLeaderReadingCount) {
@@ -117,24 +130,24 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
   }
 
   Task<Result<rpc::Response<pb::Locate>>> locate_server(rpc::Call<pb::Locate> call) {
-    if (!service_) co_await activated_.wait(kLocateTimeout);
-    if (!service_) {
+    if (!term_) co_await activated_.wait(kLocateTimeout);
+    if (!term_) {
       handover_policy_.record_failed_locate(call.channel);
       co_return make_standby_error();
     }
     co_await journal_.wait_until_durable();
     pb::Locate::Reply reply;
-    reply.set_term(service_->get_term().number);
+    reply.set_term(term_->number);
     co_return reply;
   }
 
   Task<Result<rpc::Response<pb::Probe>>> probe_clock(rpc::Call<pb::Probe> call) {
-    if (!service_) co_return make_standby_error();
+    if (!term_) co_return make_standby_error();
     pb::Probe::Reply reply;
-    reply.set_term(service_->get_term().number);
+    reply.set_term(term_->number);
     reply.set_client_count(state_.clients.size());
     reply.set_residence_ns((runtime_.get_time() - call.channel->get_last_arrival_time()).count());
-    reply.set_time(service_->get_term().get_time());
+    reply.set_time(term_->get_time());
     if (reply.time() > state_.settings.time_ceiling()) {
       co_return make_error(ErrorCode::kRetryLater, "the cluster time has passed its ceiling");
     }
@@ -163,6 +176,8 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
   std::map<uint64_t, LeaderReading> leader_readings_;  // By term.
   journal::Journal journal_;
   std::optional<ActiveService> service_;
+  std::optional<RestoreService> restore_service_;
+  Term* term_ = nullptr;  // Of the service that is running.
   std::optional<rpc::Dispatcher> dispatcher_;
   rpc::Server server_;
 };

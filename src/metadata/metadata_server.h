@@ -17,6 +17,7 @@ namespace leasefs::metadata {
 struct MetadataServerOptions {
   std::string name;
   std::string listen_address;
+  std::string advertised_address;  // Under which `metadata finish-restore` reaches this server.
   TicketKey ticket_key{};
   Duration lease = 10s;  // The validity of tickets.
   // A silent client keeps what nobody else needs for this long, and at least for `lease`.

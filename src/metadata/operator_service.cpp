@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "metadata/namespace/path_resolution.h"
-#include "metadata/restore/inventory.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -99,10 +98,6 @@ Result<pb::SetDraining::Reply> OperatorService::set_draining(
   stored::Server& server = *record.add_mutations()->mutable_put_server() =
       term_.state.get_server(server_id);
   server.set_is_draining(request.is_draining());
-  if (is_inventory_missing(server) && !servers_.get_server(server_id).is_connected()) {
-    server.set_inventory(request.is_draining() ? stored::INVENTORY_ABANDONED
-                                               : stored::INVENTORY_AWAITED);
-  }
   if (request.has_copy_bytes_per_second()) {
     stored::Settings& settings = *record.add_mutations()->mutable_set_settings() =
         term_.state.settings;

@@ -5,24 +5,15 @@
 #include "metadata/layout/soft_layout_service.h"
 #include "metadata/namespace/path_resolution.h"
 #include "metadata/placement/move_budget.h"
-#include "metadata/restore/inventory.h"
-#include "metadata/restore/lost_stripe_marker.h"
 
 namespace leasefs::metadata {
 namespace {
 
 // Bounds the time of find_drain_dependencies().
 constexpr size_t kMaxCheckedStripeCount = 100'000;
-// Bounds the size of a reply to DescribeLayout.
-constexpr size_t kMaxDescribedRecordCount = 4096;
 
 // Returns what a comparison of the file with its replicas cannot show.
-std::string describe_file_problem(const State& state, const DataServers& servers,
-                                  const File& file) {
-  if (may_have_unreported_commit(state, file) && is_report_expected(state, servers)) {
-    return describe_missing_reports(state, file);
-  }
-  if (const Status status = check_inventories(state, file); !status) return status.error().message;
+std::string describe_file_problem(const State& state, const File& file) {
   for (const auto& entry : file.stripes.get_entries()) {
     const StripePlacement stripe = file.placement.stripes[entry.index];
     const uint32_t count = state.replicas.count_mirrors(stripe, [](ServerId) { return true; });
@@ -189,9 +180,8 @@ pb::DataServerStatus StatusService::describe_server(const RegisteredServer& serv
   status.set_drain_remaining_bytes(estimate_stored_bytes(term_.state, server));
   const std::string obstacle = describe_drain_obstacle(server.id, is_up, dependencies);
   if (!obstacle.empty()) status.set_problem(obstacle);
-  status.set_is_problem_unrelated_to_drain(
-      obstacle.empty() && is_up && stored.inventory() != stored::INVENTORY_AWAITED &&
-      dependencies.is_complete && !dependencies.sole_source_ids.contains(server.id));
+  status.set_is_problem_unrelated_to_drain(obstacle.empty() && is_up && dependencies.is_complete &&
+                                           !dependencies.sole_source_ids.contains(server.id));
   return status;
 }
 
@@ -232,10 +222,6 @@ std::string StatusService::describe_drain_obstacle(ServerId server_id, bool is_u
 }
 
 std::string StatusService::describe_problem(const RegisteredServer& server, bool is_up) const {
-  if (term_.state.get_server(server.id).inventory() == stored::INVENTORY_AWAITED) {
-    return server.is_connected() ? "it is reporting its replicas after the restore"
-                                 : "it has not reported since the restore; start or restart it";
-  }
   const auto& disks = server.report.disks();
   if (server.is_connected() && !disks.empty() &&
       std::ranges::count(disks, pb::DISK_FAILED, &pb::DiskStatus::state) == disks.size()) {
@@ -286,17 +272,7 @@ Result<pb::DescribeLayout::Reply> StatusService::describe_layout(
   *reply.mutable_placement() = encode_placement(file->placement, PlacementForm::kCompact);
   *reply.mutable_view() = encode_view(*file);
   reply.set_mirror_count(file->mirror_count);
-  reply.set_problem(describe_file_problem(state, servers_, *file));
-  if (file->is_restored) {
-    for (const auto& [index, stripe] : file->stripes.get_entries()) {
-      (*reply.mutable_trimmed_versions())[index] = stripe.get_trimmed_version();
-      if (servers_.count_available_replicas(file->placement.stripes[index]) > 0) continue;
-      const size_t record_count =
-          std::min(stripe.records.size(), kMaxDescribedRecordCount / file->stripes.size() + 1);
-      append_stripe_records(std::span(stripe.records).last(record_count),
-                            (*reply.mutable_latest_records())[index]);
-    }
-  }
+  reply.set_problem(describe_file_problem(state, *file));
   std::vector<const Layout*> layouts = state.prefetch_layouts(file->layout_ids);
   std::ranges::copy(term_.soft_layouts.list_file_layouts(file->id), std::back_inserter(layouts));
   for (const Layout* layout : layouts) {

@@ -10,8 +10,8 @@ void append_stripe_record(const StripeRecord& record, pb::StripeRecords& message
 
 void append_stripe_records(std::span<const StripeRecord> records, pb::StripeRecords& message) {
   if (records.empty()) return;
+  const int count = static_cast<int>(records.size());
   const auto append_field = [&](auto& values, auto member) {
-    const int count = static_cast<int>(records.size());
     values.Reserve(values.size() + count);
     std::ranges::transform(records, values.AddNAlreadyReserved(count), member);
   };
@@ -19,16 +19,21 @@ void append_stripe_records(std::span<const StripeRecord> records, pb::StripeReco
   append_field(*message.mutable_first_operands(), &StripeRecord::first_operand);
   append_field(*message.mutable_second_operands(), &StripeRecord::second_operand);
   append_field(*message.mutable_batch_counts(), &StripeRecord::batch_count);
-  append_field(*message.mutable_used_stripe_counts(), &StripeRecord::used_stripe_count);
+  if (!message.restore_numbers().empty() || records.back().restore_number != 0) {
+    message.mutable_restore_numbers()->Resize(message.kinds_size() - count, 0);
+    append_field(*message.mutable_restore_numbers(), &StripeRecord::restore_number);
+  }
+  message.set_stripe_unit(records.back().stripe_unit);
+  message.set_stripe_count(records.back().stripe_count);
 }
 
 Result<std::vector<StripeRecord>> decode_stripe_records(const pb::StripeRecords& message) {
   const int record_count = message.kinds_size();
-  const bool has_stripe_counts = !message.used_stripe_counts().empty();
+  const bool has_restore_numbers = !message.restore_numbers().empty();
   if (message.first_operands_size() != record_count ||
       message.second_operands_size() != record_count ||
       message.batch_counts_size() != record_count ||
-      (has_stripe_counts && message.used_stripe_counts_size() != record_count) ||
+      (has_restore_numbers && message.restore_numbers_size() != record_count) ||
       !std::ranges::all_of(message.kinds(), pb::RecordKind_IsValid)) {
     return make_error(ErrorCode::kInvalidArgument, "malformed stripe records: record_count={}",
                       record_count);
@@ -36,9 +41,11 @@ Result<std::vector<StripeRecord>> decode_stripe_records(const pb::StripeRecords&
   std::vector<StripeRecord> records;
   records.reserve(record_count);
   for (int index = 0; index < record_count; ++index) {
-    records.push_back({message.kinds(index), message.batch_counts(index),
-                       message.first_operands(index), message.second_operands(index),
-                       has_stripe_counts ? message.used_stripe_counts(index) : 0});
+    records.push_back(
+        {message.kinds(index), message.batch_counts(index), message.first_operands(index),
+         message.second_operands(index), message.stripe_unit(),
+         static_cast<uint16_t>(message.stripe_count()),
+         static_cast<uint16_t>(has_restore_numbers ? message.restore_numbers(index) : 0)});
   }
   return records;
 }

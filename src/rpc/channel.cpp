@@ -133,6 +133,9 @@ void Channel::dispatch_request(Frame frame) {
   }
   const std::shared_ptr<Dispatcher*> reference = dispatcher_.lock();
   if (!reference || !(*reference)->entries_.contains(frame.method)) {
+    if (reference && (*reference)->unknown_method_error_) {
+      return send_error(frame.call_id, *(*reference)->unknown_method_error_);
+    }
     return send_error(frame.call_id,
                       {ErrorCode::kNotSupported, fmt::format("unknown method {}", frame.method)});
   }

@@ -75,6 +75,9 @@ class Dispatcher {
     add_handler<M>(role, [=](Call<M> call) { return (object->*function)(std::move(call)); });
   }
 
+  // Replaces kNotSupported as the answer to methods without a handler.
+  void set_unknown_method_error(Error error) { unknown_method_error_ = std::move(error); }
+
   [[nodiscard]] size_t get_running_count() const { return scope_.get_task_count(); }
 
  private:
@@ -92,6 +95,7 @@ class Dispatcher {
   }
 
   std::map<uint16_t, Entry> entries_;
+  std::optional<Error> unknown_method_error_;
   TaskScope scope_;
   std::shared_ptr<Dispatcher*> self_ = std::make_shared<Dispatcher*>(this);
 };

@@ -4,7 +4,7 @@ import contextlib
 
 import pytest
 
-from cluster.test_backup import restore_backup, take_backup
+from cluster.restores import restore_cluster, take_backup
 
 KIB = 1024
 MIB = 1024 * KIB
@@ -30,6 +30,5 @@ def fail_over(cluster):
 
 
 def back_up_and_restore(cluster):
-    restore_backup(cluster, take_backup(cluster))
-    cluster.start_nodes(cluster.list_nodes("ds"))
+    restore_cluster(cluster, take_backup(cluster))
     cluster.wait_until_healthy()

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from applications.sharing import expect_errno
-from cluster.test_backup import restore_backup, take_backup
+from cluster.restores import finish_restore, restore_backup, restore_cluster, take_backup
 from support.client import ClientError
 from support.cluster import Cluster
 from support.processes import wait_until
@@ -39,28 +39,24 @@ def test_later_policies_survive_a_restore(start_cluster) -> None:
     with pytest.raises(subprocess.TimeoutExpired):
         removal.wait(2)
     cluster.start_nodes(cluster.list_nodes("ds"))
+    finish_restore(cluster)
     assert removal.wait() == 1
     expect_command_error(holder, "the key client-1 is revoked", "ls", "/")
     assert list_policies(cluster) == {"client-1": (True, False), "client-3": (True, True)}
     cluster.run_command("stat", "/directory")
 
 
-def test_revocation_that_only_a_late_server_knows(start_cluster) -> None:
+def test_revocation_that_only_one_server_knows(start_cluster) -> None:
     cluster = start_cluster(data_servers=2)
     holder = KeyHolder(cluster, "client-1")
     backup_path = take_backup(cluster)
     cluster.kill_nodes("ds0")
     cluster.run_command("key", "revoke", "client-1")
-    restore_backup(cluster, backup_path)
-    cluster.start_node("ds0")
-    cluster.mount(config_path=holder.config_path)
-    cluster.start_node("ds1")
-    wait_until(lambda: list_policies(cluster), "the revocation is recovered")
+    restore_cluster(cluster, backup_path)
     expect_command_error(holder, "the key client-1 is revoked", "ls", "/")
-    cluster.wait_for_status(lambda status: status["client_count"] == 0, "the mount is evicted")
 
 
-def test_latest_squash_change_wins_among_late_servers(start_cluster) -> None:
+def test_latest_squash_change_wins_among_the_servers(start_cluster) -> None:
     cluster = start_cluster(data_servers=3)
     backup_path = take_backup(cluster)
     cluster.kill_nodes("ds0")
@@ -68,13 +64,7 @@ def test_latest_squash_change_wins_among_late_servers(start_cluster) -> None:
     cluster.kill_nodes("ds1")
     cluster.run_command("key", "set", "client-1", "--root-squash", "off")
     cluster.run_command("key", "revoke", "client-1")
-    restore_backup(cluster, backup_path)
-    cluster.start_node("ds0")
-    assert not list_policies(cluster)
-    cluster.start_node("ds1")
-    wait_until(lambda: list_policies(cluster) == {"client-1": (False, True)}, "ds1 has reported")
-    cluster.start_node("ds2")
-    wait_until(lambda: list_policies(cluster)["client-1"][0], "ds2 has reported")
+    restore_cluster(cluster, backup_path)
     assert list_policies(cluster) == {"client-1": (True, False)}
 
 

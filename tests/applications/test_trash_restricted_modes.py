@@ -7,7 +7,6 @@ import pytest
 
 from applications.test_trash_directories import start_trash_cluster
 from applications.test_undelete_selection import run_script
-from cluster.test_restore_lost_evidence import mark_xfail
 from support.cluster import Cluster
 from support.releases import get_release_binary
 from support.users import KeyHolder, needs_root, run_as_user
@@ -38,7 +37,9 @@ def test_refused_shared_tree_is_restored_with_a_target_path(
 
 @needs_root
 @pytest.mark.parametrize("is_upgraded", [
-    False, mark_xfail(True, "the parent directory is unidentified, so the tree needs --to")])
+    False, pytest.param(True, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError,
+        reason="the parent directory is unidentified, so the tree needs --to"))])
 def test_deleting_user_restores_the_shared_tree_of_another_user(
         start_cluster: Callable[..., Cluster], is_upgraded: bool) -> None:
     cluster = start_trash_cluster(start_cluster, binary=get_release_binary("8280f62"))

@@ -4,8 +4,8 @@ import os
 
 import pytest
 
-from cluster.restores import (list_stripe_servers, restore_backup, start_in_turn,
-                              stop_data_servers, take_backup, wait_until_fsck_passes)
+from cluster.restores import (list_stripe_servers, restore_cluster, start_in_turn,
+                              take_backup, wait_until_fsck_passes)
 from cluster.test_operator_procedures import StartCluster
 from cluster.workloads import MIB, ExpectedFiles
 from support.cluster import Cluster
@@ -44,10 +44,7 @@ def test_files_deleted_after_the_backup_delay_no_repair(
     if has_deletions:
         cluster.run_command("rm", *old_paths)
         wait_until_fsck_passes(cluster)
-    cluster.kill_nodes("mds0")
-    stop_data_servers(cluster)
-    restore_backup(cluster, backup_path)
-    start_in_turn(cluster, ["ds0", "ds2", "ds3"])
+    restore_cluster(cluster, backup_path, abandoned_nodes=["ds1"])
     cluster.run_command("drain", "ds1")
     wait_for_repair(files)
 

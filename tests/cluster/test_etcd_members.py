@@ -183,6 +183,7 @@ def test_member_from_before_a_restore_rejoins_and_keeps_its_data(cluster, work_d
     cluster.start_nodes(["etcd0", "etcd1"])
     cluster.run_command("metadata", "restore", *arguments)
     cluster.start_nodes([*cluster.list_nodes("mds"), *cluster.list_nodes("ds")])
+    cluster.run_command("metadata", "finish-restore", *arguments[:2])
     files.write_range("/after_restore", 0, 100)
 
     if arrival != "beside_quorum":

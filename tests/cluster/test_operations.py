@@ -5,6 +5,7 @@ import re
 import signal
 import time
 
+from cluster.restores import finish_restore, recover_known_files
 from cluster.workloads import MIB, Checkpoint, ExpectedFiles
 from support.cluster import get_server_status
 from support.metrics import fetch_metrics
@@ -177,9 +178,8 @@ def test_mirrors_converge_after_a_restore_and_accept_writes(start_cluster, work_
     cluster.run_command("metadata", "backup", *arguments)
     cluster.copy_disk("ds0")
     cluster.start_node("ds0")
-    versions = [bytes(files.contents["/file0"])]
     for _ in range(3):
-        versions.append(bytes(files.write_files(count=1, size=3 * MIB).contents["/file0"]))
+        files.write_files(count=1, size=3 * MIB)
     cluster.run_command("fsck")  # Waits until every replica has applied the commits.
     cluster.stop_node("ds1")
 
@@ -191,11 +191,10 @@ def test_mirrors_converge_after_a_restore_and_accept_writes(start_cluster, work_
     cluster.start_nodes(cluster.list_nodes("etcd"))
     cluster.run_command("metadata", "restore", *arguments)
     cluster.start_all_nodes()
-    content = cluster.start_client().read_file("/file0")
-    for unit in (slice(offset, offset + MIB) for offset in range(0, 3 * MIB, MIB)):
-        assert any(content[unit] == version[unit] for version in versions), unit
+    finish_restore(cluster)
+    assert recover_known_files(cluster) == ["/file0"]
+    files.verify_files()
     wait_until(lambda: cluster.run_command("fsck", check=False).returncode == 0, "fsck passes")
-    files.verify_files()  # From now on, only the newest version is right.
 
     files.write_range("/file0", 200, MIB)
     files.write_range("/new", MIB, MIB)

@@ -1,18 +1,16 @@
 """The current build opens the clusters that generate_fixture.py has stored."""
 
 import base64
-import hashlib
 import json
 import shutil
 import stat
 from pathlib import Path
-from typing import Any
 
 import pytest
 
+from cluster.restores import finish_restore
 from cluster.workloads import MIB, ExpectedFiles
 from formats.manifest import describe_tree
-from support.cluster import Cluster
 from support.processes import wait_until
 
 LOG_HEADER_SIZE = 4096
@@ -44,30 +42,10 @@ def open_fixture(start_cluster, work_directory, version, load_metadata):
         (fixture_directory / node).rename(cluster.get_disk_path(node))
     load_metadata(cluster, fixture_directory)
     cluster.start_all_nodes()
+    if load_metadata is restore_backup:
+        assert finish_restore(cluster)["lost_found_file_count"] == 0
     cluster.wait_until_healthy()
     return cluster, json.loads((fixture_directory / "manifest.json").read_text())
-
-
-def accept_losses(cluster: Cluster, paths: list[str]) -> None:
-    """Backups of version 3 record the writers whose uncommitted writes a restore marks as lost."""
-    def list_incomplete_paths() -> list[str]:
-        output = cluster.run_command("fsck", "--json", check=False).stdout
-        return sorted(json.loads(output)["incomplete_paths"]) if output else []
-
-    wait_until(lambda: list_incomplete_paths() == paths, f"only {paths} are incomplete")
-    for path in paths:
-        cluster.run_command("accept-loss", path)
-
-
-def expect_zero_padding(cluster: Cluster, path: str, expected: dict[str, Any]) -> None:
-    """A restored size includes the batches that may have been committed. Updates `expected`."""
-    mount = cluster.mount()
-    content = (mount.path / path).read_bytes()
-    mount.unmount()
-    assert hashlib.sha256(content[:expected["size"]]).hexdigest() == expected["sha256"]
-    assert len(content) <= 1_053_600  # The length of the uncommitted write.
-    assert not any(content[expected["size"]:])
-    expected.update(size=len(content), sha256=hashlib.sha256(content).hexdigest())
 
 
 @pytest.mark.parametrize("load_metadata", [load_journal_keys, restore_backup])
@@ -76,9 +54,6 @@ def test_stored_cluster_has_its_content_on_every_mirror(
         start_cluster, work_directory, version, load_metadata):
     cluster, expected = open_fixture(start_cluster, work_directory, version, load_metadata)
     data_servers = cluster.list_nodes("ds")
-    if version >= 3 and load_metadata is restore_backup:
-        accept_losses(cluster, ["/recent/abandoned", "/settled/abandoned"])
-        expect_zero_padding(cluster, "recent/abandoned", expected["recent/abandoned"])
     wait_until(lambda: cluster.run_command("fsck", check=False).returncode == 0, "fsck passes")
     assert cluster.run_json_command("scrub", "--wait")["corrupt_count"] == 0
     for node in data_servers:
@@ -98,8 +73,7 @@ def test_stored_cluster_has_its_content_on_every_mirror(
 
     client = cluster.start_client()
     client.write_file("/recent/abandoned", b"later", offset=2000)
-    tail = (bytes(1900) + b"later").ljust(expected["recent/abandoned"]["size"] - 100, b"\0")
-    assert client.read_file("/recent/abandoned")[100:] == tail
+    assert client.read_file("/recent/abandoned")[100:] == bytes(1900) + b"later"
     assert cluster.run_json_command("stat", "/settled/abandoned")["lost_transaction_count"] == 1
 
 

@@ -72,7 +72,10 @@ Task<Status> DiskProbe::probe_disk(const pb::DiskIdentity& identity) {
   if (has_error(read_status, ErrorCode::kNotFound)) co_return read_status;
   const uint64_t error_count = storage_.get_error_count();
   const bool is_current = identity.SerializeAsString() == stored_identity_.SerializeAsString();
-  if (identity.cluster_id() != 0 &&
+  // Only the end of a restore may declare that it has compared the disk's replicas.
+  const bool has_missed_restore = stored_identity_.cluster_id() != 0 &&
+                                  stored_identity_.restore().id() != identity.restore().id();
+  if (identity.cluster_id() != 0 && !has_missed_restore &&
       (!is_current || is_identity_damaged_ || error_count != checked_error_count_)) {
     const Status status = co_await store_identity(identity);
     if (!status) co_return read_status ? status : read_status;

@@ -108,31 +108,23 @@ void ReplicaState::add_batch(BatchPointer batch) {
 }
 
 bool ReplicaState::apply_record(const StripeRecord& record, std::vector<IndexChange>& changes) {
-  const bool is_empty_commit = record.kind == pb::RECORD_COMMIT && record.batch_count == 0;
-  if (is_empty_commit && record.first_operand == kOwnerRecordId) {
-    summary_.owner = record.second_operand;
-  } else if (is_empty_commit && record.first_operand == kModeRecordId) {
-    summary_.numbered_mode = record.second_operand;
-  } else if (record.kind == pb::RECORD_COMMIT) {
-    const bool is_count_record = is_empty_commit && record.first_operand == kCountRecordId;
-    if (!is_count_record && !commit_batches(record, changes)) return false;
+  if (record.kind == pb::RECORD_COMMIT) {
+    if (!is_finished({record.first_operand, record.second_operand}) &&
+        !commit_batches(record, changes)) {
+      return false;
+    }
   } else if (record.kind == pb::RECORD_ABORT) {
     abort_layouts(record.first_operand, std::max(record.first_operand, record.second_operand));
-    summary_.loss_status = record.batch_count;
-  } else {
+  } else if (record.second_operand > summary_.min_epoch) {
     changes.emplace_back(Truncation{record.first_operand});
-    if (record.first_operand == 0) summary_.lost_extents = nullptr;
-    if (record.second_operand == 0) {
-      summary_.growth_size = record.first_operand;
-      summary_.growth_generation = record.batch_count;
-    } else {
-      summary_.min_epoch = std::max(summary_.min_epoch, record.second_operand);
-      summary_.truncate_size = record.first_operand;
-      summary_.truncated_stripe_count = record.batch_count;
-      summary_.growth_size = 0;
-    }
+    summary_.min_epoch = record.second_operand;
+    summary_.truncate_size = record.first_operand;
   }
-  summary_.used_stripe_count = record.used_stripe_count;
+  if (record.stripe_unit != 0) {
+    summary_.restore_number = record.restore_number;
+    summary_.stripe_unit = record.stripe_unit;
+    summary_.stripe_count = record.stripe_count;
+  }
   ++summary_.version;
   return true;
 }

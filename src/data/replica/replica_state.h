@@ -57,18 +57,12 @@ struct RecordSummary {
   static constexpr size_t kMaxLayoutCount = 65536;
 
   uint64_t version = 0;
-  uint64_t min_epoch = 0;  // Of the last truncate; older tickets are refused.
-  // Also of the last truncate; see pb::LastTruncate.
-  uint64_t truncate_size = 0;
-  uint32_t truncated_stripe_count = 0;
-  // See pb::LastGrowth.
-  uint64_t growth_size = 0;
-  uint32_t growth_generation = 0;
-  uint32_t loss_status = 0;        // The pb::LossStatus of the last abort record.
-  uint32_t used_stripe_count = 0;  // Of the last record.
-  // The second operands of the last mode record and owner record.
-  uint64_t numbered_mode = 0;
-  std::optional<uint64_t> owner;
+  uint64_t min_epoch = 0;      // Of the last truncate; older tickets are refused.
+  uint64_t truncate_size = 0;  // Likewise.
+  // These three are from the last record that has them.
+  uint32_t restore_number = 0;
+  uint32_t stripe_unit = 0;
+  uint32_t stripe_count = 0;
   // The last committed transaction of each layout.
   absl::btree_map<LayoutId, uint64_t> finished_transactions;
   absl::btree_map<LayoutId, LayoutId> aborted_ranges;  // First to last id; disjoint.

@@ -82,13 +82,6 @@ Status ReplicaTable::apply_update(const pb::FileUpdate& update, bool may_remove,
     listed_stripes.insert(replica_update.stripe());
     RETURN_IF_ERROR(update_replica(update, replica_update));
   }
-  for (const uint32_t stripe : update.unprotected_stripes()) {
-    listed_stripes.insert(stripe);
-    pb::ReplicaUpdate replica_update;
-    replica_update.set_stripe(stripe);
-    replica_update.set_state(pb::REPLICA_RETIRED);
-    RETURN_IF_ERROR(update_replica(update, replica_update));
-  }
   if (!may_remove) return {};
   std::vector<ReplicaPointer> unlisted;
   for (auto next = replicas_.lower_bound({update.file_id(), 0});

@@ -228,14 +228,9 @@ pb::RecordSummary encode_summary(const RecordSummary& summary) {
   message.set_version(summary.version);
   message.set_min_epoch(summary.min_epoch);
   message.set_truncate_size(summary.truncate_size);
-  message.set_truncated_stripe_count(summary.truncated_stripe_count);
-  message.set_growth_size(summary.growth_size);
-  message.set_growth_generation(summary.growth_generation);
-  message.set_loss_status(summary.loss_status);
-  message.set_numbered_mode(summary.numbered_mode);
-  message.set_used_stripe_count(summary.used_stripe_count);
-  if (summary.owner) message.set_owner(*summary.owner);
-  if (summary.lost_extents) *message.mutable_lost_writes() = summary.lost_extents->encode();
+  message.set_restore_number(summary.restore_number);
+  message.set_stripe_unit(summary.stripe_unit);
+  message.set_stripe_count(summary.stripe_count);
   for (const auto& [layout_id, transaction] : summary.finished_transactions) {
     message.add_layout_ids(layout_id);
     message.add_finished_transactions(transaction);
@@ -255,20 +250,11 @@ Result<RecordSummary> decode_summary(const pb::RecordSummary& message) {
   RecordSummary summary{.version = message.version(),
                         .min_epoch = message.min_epoch(),
                         .truncate_size = message.truncate_size(),
-                        .truncated_stripe_count = message.truncated_stripe_count(),
-                        .growth_size = message.growth_size(),
-                        .growth_generation = message.growth_generation(),
-                        .loss_status = message.loss_status(),
-                        .used_stripe_count = message.used_stripe_count(),
-                        .numbered_mode = message.numbered_mode()};
-  if (message.has_owner()) summary.owner = message.owner();
+                        .restore_number = message.restore_number(),
+                        .stripe_unit = message.stripe_unit(),
+                        .stripe_count = message.stripe_count()};
   for (int i = 0; i < message.layout_ids_size(); ++i) {
     summary.finished_transactions[message.layout_ids(i)] = message.finished_transactions(i);
-  }
-  // Earlier releases store the mode record as a transaction.
-  if (const auto found = summary.finished_transactions.find(kModeRecordId);
-      found != summary.finished_transactions.end()) {
-    summary.numbered_mode = std::max(summary.numbered_mode, found->second);
   }
   for (int i = 0; i < message.first_aborted_ids_size(); ++i) {
     summary.aborted_ranges[message.first_aborted_ids(i)] = message.last_aborted_ids(i);

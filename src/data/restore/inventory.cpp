@@ -3,83 +3,94 @@
 #include <spdlog/spdlog.h>
 
 #include "common/task_group.h"
-#include "protocol/inventory.pb.h"
-#include "protocol/range_set.h"
+#include "protocol/striping_inference.h"
 
 namespace leasefs::data {
 namespace {
 
 constexpr SizeLimit kReplicasPerPage{"replicas_per_inventory_page", 256};
-// An entry has a few bytes for each writer that the replica had.
-constexpr size_t kMaxRequestBytes = kMiB;
 constexpr size_t kMaxRunningLoadCount = 32;
-constexpr Duration kCallTimeout = 30s;
 constexpr Duration kUnloadPollInterval = 10ms;
-constexpr Duration kLoadRetryDelay = 2s;
 
-void encode_summary(const RecordSummary& summary, pb::InventoryEntry& entry) {
+LayoutId get_last_layout_id(const RecordSummary& summary) {
+  const auto& commits = summary.finished_transactions;
+  const auto& aborts = summary.aborted_ranges;
+  return std::max(commits.empty() ? 0 : commits.rbegin()->first,
+                  aborts.empty() ? 0 : aborts.rbegin()->second);
+}
+
+void encode_replica_state(const ReplicaState& state, pb::InventoryEntry& entry) {
+  const RecordSummary& summary = state.get_summary();
   entry.set_version(summary.version);
-  entry.mutable_truncate()->set_epoch(summary.min_epoch);
-  entry.mutable_truncate()->set_size(summary.truncate_size);
-  entry.mutable_truncate()->set_stripe_count(summary.truncated_stripe_count);
-  entry.mutable_growth()->set_size(summary.growth_size);
-  entry.mutable_growth()->set_generation(summary.growth_generation);
-  entry.set_loss_status(static_cast<pb::LossStatus>(summary.loss_status));
-  entry.set_used_stripe_count(summary.used_stripe_count);
-  entry.mutable_permissions()->set_number(summary.numbered_mode >> kModeBitCount);
-  entry.mutable_permissions()->set_mode(summary.numbered_mode & ACCESSPERMS);
-  if (summary.owner) entry.mutable_permissions()->set_owner(*summary.owner);
-  if (!summary.finished_transactions.empty()) {
-    entry.set_last_committed_layout_id(summary.finished_transactions.rbegin()->first);
-  }
-  if (!summary.aborted_ranges.empty()) {
-    entry.set_last_aborted_layout_id(summary.aborted_ranges.rbegin()->second);
+  entry.set_restore_number(summary.restore_number);
+  entry.set_stripe_unit(summary.stripe_unit);
+  entry.set_stripe_count(summary.stripe_count);
+  entry.set_last_layout_id(get_last_layout_id(summary));
+  entry.set_truncate_epoch(summary.min_epoch);
+  entry.set_truncate_size(summary.truncate_size);
+  pb::UncommittedTransaction* last = nullptr;
+  for (const auto& [id, batch] : state.get_uncommitted_batches()) {
+    if (!last || last->layout_id() != id.layout_id || last->transaction() != id.transaction) {
+      last = entry.add_uncommitted();
+      last->set_layout_id(id.layout_id);
+      last->set_transaction(id.transaction);
+    }
+    if (id.sequence == last->batch_count()) last->set_batch_count(id.sequence + 1);
   }
 }
 
-void encode_uncommitted_batches(const ReplicaImage& image, pb::InventoryEntry& entry) {
-  absl::btree_map<std::pair<LayoutId, uint64_t>, std::vector<ByteRange>> transactions;
-  for (const auto& [id, batch] : image.state.get_uncommitted_batches()) {
-    for (const Extent& extent : batch->extents) {
-      RangeSet parts({{extent.offset, extent.offset + extent.length}});
-      for (const StoredExtent& visible : image.index->find_extents(parts.get_ranges().front())) {
-        if (visible.stamp > extent.stamp) parts.remove_range(visible.get_range());
-      }
-      for (const ByteRange part : parts.get_ranges()) {
-        transactions[{id.layout_id, id.transaction}].push_back(part);
-      }
+void encode_visible_extents(const ExtentIndex& index, std::vector<StripingConstraint> constraints,
+                            pb::InventoryEntry& entry) {
+  if (entry.stripe_unit() != 0) constraints.clear();
+  entry.set_end_offset(index.get_end_offset());
+  for (const StoredExtent& extent : index) {
+    entry.set_visible_bytes(entry.visible_bytes() + extent.length);
+    for (StripingConstraint& constraint : constraints) {
+      constraint.add_extent(entry.stripe(), extent.offset, extent.length);
     }
   }
-  for (auto& [id, parts] : transactions) {
-    RangeSet ranges(std::move(parts));
-    ranges.fill_shortest_gaps(std::max<size_t>(1, kMaxLostRangeCount / transactions.size()));
-    pb::UncommittedTransaction& message = *entry.add_uncommitted();
-    message.set_layout_id(id.first);
-    message.set_transaction(id.second);
-    ranges.encode_ranges(*message.mutable_ranges());
+  for (const StripingConstraint& constraint : constraints) {
+    entry.add_stripe_count_multiples(constraint.multiple);
   }
 }
 
-Task<Result<pb::InventoryEntry>> describe_replica(RoutedReplica source) {
-  CO_ASSIGN_OR_RETURN(const StorePointer store, co_await source.replica->load_store());
-  ReplicaImage image = co_await store->capture_image();
+Task<Status> describe_replica(RoutedReplica source, std::vector<StripingConstraint> constraints,
+                              const pb::ListInventory::Request& request,
+                              pb::InventoryEntry& result) {
+  const ReplicaKey key = source.replica->get_key();
+  const Result<StorePointer> store = co_await source.replica->load_store();
+  if (!store) {
+    co_return make_error(ErrorCode::kIo,
+                         "{0}; repair {1}, or move its files {2}-{3}.log and {2}-{3}-*.seg away "
+                         "and restart the server",
+                         store.error().message, source.disk->get_path(), key.file_id, key.stripe);
+  }
+  ReplicaImage image = co_await (*store)->capture_image();
   const uint64_t extent_count = image.count_extents();
   const auto entry = std::make_shared<pb::InventoryEntry>();
+  entry->set_file_id(key.file_id);
+  entry->set_stripe(key.stripe);
+  const RecordSummary& summary = image.state.get_summary();
+  entry->set_has_later_record(std::ranges::any_of(
+      std::ranges::equal_range(request.writers(), key.file_id, {}, &pb::BackupWriter::file_id),
+      [&](const pb::BackupWriter& writer) {
+        return summary.get_finished_transaction(writer.layout_id()) > writer.last_transaction();
+      }));
   co_await source.disk->get_storage().process_extents(
-      extent_count, [entry, image = std::move(image)] {
-        encode_summary(image.state.get_summary(), *entry);
-        encode_uncommitted_batches(image, *entry);
-        entry->set_end_offset(image.index->get_end_offset());
-        uint64_t visible_bytes = 0;
-        ClusterTime last_stamp = 0;
-        for (const StoredExtent& extent : *image.index) {
-          visible_bytes += extent.length;
-          last_stamp = std::max(last_stamp, extent.stamp);
-        }
-        entry->set_last_stamp(last_stamp);
-        entry->set_visible_bytes(visible_bytes);
+      extent_count, [entry, constraints, image = std::move(image)] {
+        encode_replica_state(image.state, *entry);
+        encode_visible_extents(*image.index, constraints, *entry);
       });
-  co_return std::move(*entry);
+  result = std::move(*entry);
+  co_return Status();
+}
+
+Task<Result<bool>> is_described_by(ReplicaPointer replica, const pb::InventoryEntry& entry) {
+  if (replica->get_key().stripe != entry.stripe()) co_return false;
+  CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica->load_store());
+  const RecordSummary& summary = store->get_state().get_summary();
+  co_return summary.version == entry.version() &&
+      get_last_layout_id(summary) == entry.last_layout_id();
 }
 
 // The first segment goes last, so that an interruption leaves a replica that is reported again.
@@ -99,134 +110,82 @@ Task<Status> set_replica_aside(RoutedReplica source, std::string prefix) {
     if (!has_error(status, ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(status);
   }
   CO_RETURN_IF_ERROR(co_await storage.sync_directory());
-  spdlog::error(
-      "stripe {} of file {} has changes that the restored metadata lacks, and the file has been "
-      "changed since the restore; the replica is kept as {}/{}{}-{}*",
+  spdlog::warn(
+      "another replica of stripe {} of file {} has changes from after a later restore; this one is "
+      "kept as {}/{}{}-{}*",
       key.stripe, key.file_id, source.disk->get_path(), prefix, key.file_id, key.stripe);
+  co_await source.replica->remove();
   co_return Status();
 }
-
-class InventoryReporter {
- public:
-  InventoryReporter(SharedContext& server, rpc::ChannelPointer channel, uint32_t restore_number)
-      : server_(server),
-        channel_(std::move(channel)),
-        aside_prefix_(fmt::format("diverged-{}-", restore_number)) {}
-
-  Task<Status> report_page(std::vector<RoutedReplica> page) {
-    std::vector<std::optional<pb::InventoryEntry>> entries(page.size());
-    TaskGroup loads(server_.runtime, kMaxRunningLoadCount);
-    for (size_t index = 0; index < page.size(); ++index) {
-      co_await loads.start_task(fill_entry(page[index], entries[index]));
-    }
-    CO_RETURN_IF_ERROR(co_await loads.finish());
-    for (size_t index = 0; index < page.size();) {
-      pb::ReportInventory::Request request;
-      std::vector<RoutedReplica> sources;
-      for (size_t byte_count = 0; index < page.size() && byte_count < kMaxRequestBytes; ++index) {
-        (entries[index] ? sources : unreadable_).push_back(page[index]);
-        if (!entries[index]) continue;
-        byte_count += entries[index]->ByteSizeLong();
-        *request.add_entries() = std::move(*entries[index]);
-      }
-      CO_RETURN_IF_ERROR(co_await send_entries(std::move(request), sources));
-    }
-    co_return Status();
-  }
-
-  // Such a replica may be the newest of its stripe, or reuse versions of the present history.
-  Task<Status> report_unreadable_replicas() {
-    for (const RoutedReplica& source : unreadable_) {
-      const ReplicaKey key = source.replica->get_key();
-      CO_RETURN_IF_ERROR(co_await send_unreadable_key(key));
-      spdlog::error(
-          "after a restore, this server serves only once it has read every replica; repair {}, or "
-          "move its files {}-{}.log and {}-{}-*.seg away and restart the server",
-          source.disk->get_path(), key.file_id, key.stripe, key.file_id, key.stripe);
-    }
-    while (!unreadable_.empty()) {
-      co_await sleep_for(server_.runtime, kLoadRetryDelay);
-      CO_RETURN_IF_ERROR(co_await report_page(std::exchange(unreadable_, {})));
-    }
-    co_return Status();
-  }
-
- private:
-  // Keeps the replica from counting as deleted, or its stripe as empty, once the operator has moved
-  // it away.
-  Task<Status> send_unreadable_key(ReplicaKey key) {
-    pb::ReportInventory::Request request;
-    request.set_is_partial(true);
-    pb::InventoryEntry& entry = *request.add_entries();
-    entry.set_file_id(key.file_id);
-    entry.set_stripe(key.stripe);
-    CO_RETURN_IF_ERROR(co_await channel_->call<pb::ReportInventory>(request, kCallTimeout));
-    co_return Status();
-  }
-
-  Task<Status> send_entries(pb::ReportInventory::Request request,
-                            std::span<const RoutedReplica> sources) {
-    CO_ASSIGN_OR_RETURN(const auto response,
-                        co_await channel_->call<pb::ReportInventory>(request, kCallTimeout));
-    if (response.reply.actions_size() != request.entries_size()) {
-      co_return make_error(ErrorCode::kCorrupt, "the reply has {} actions for {} entries",
-                           response.reply.actions_size(), request.entries_size());
-    }
-    for (int index = 0; const RoutedReplica& source : sources) {
-      const pb::ReportInventory::Action action = response.reply.actions(index++);
-      if (action == pb::ReportInventory::KEEP) continue;
-      if (action != pb::ReportInventory::REMOVE) {
-        CO_RETURN_IF_ERROR(co_await set_replica_aside(source, aside_prefix_));
-      }
-      co_await source.replica->remove();
-    }
-    co_return Status();
-  }
-
-  // Always succeeds, so that the other replicas are reported too.
-  Task<Status> fill_entry(RoutedReplica source, std::optional<pb::InventoryEntry>& entry) {
-    Result<pb::InventoryEntry> description = co_await describe_replica(source);
-    if (!description) co_return Status();
-    entry = std::move(*description);
-    entry->set_file_id(source.replica->get_key().file_id);
-    entry->set_stripe(source.replica->get_key().stripe);
-    server_.admission.record_startup_progress();
-    co_return Status();
-  }
-
-  SharedContext& server_;
-  rpc::ChannelPointer channel_;
-  std::string aside_prefix_;
-  std::vector<RoutedReplica> unreadable_;
-};
 
 }  // namespace
 
-Task<Status> report_stored_replicas(SharedContext& server, DiskRouter& router,
-                                    rpc::ChannelPointer channel, uint32_t restore_number) {
-  InventoryReporter reporter(server, std::move(channel), restore_number);
-  const size_t page_size = server.runtime.get_size_limit(kReplicasPerPage);
-  std::vector<RoutedReplica> page;
-  for (const DiskPointer& disk : router.list_disks()) {
-    for (ReplicaKey key;;) {
-      const ReplicaPointer replica = disk->get_replicas().find_next_replica(key);
-      if (!replica) break;
-      key = {replica->get_key().file_id, replica->get_key().stripe + 1};
-      if (replica->has_log()) page.push_back({disk, replica});
-      if (page.size() < page_size) continue;
-      CO_RETURN_IF_ERROR(co_await reporter.report_page(std::exchange(page, {})));
-    }
-  }
-  if (!page.empty()) CO_RETURN_IF_ERROR(co_await reporter.report_page(std::move(page)));
-  CO_RETURN_IF_ERROR(co_await reporter.report_unreadable_replicas());
-  router.select_newest_copies();
-  co_return Status();
+Inventory::Outcome<pb::DescribeDisks> Inventory::describe_disks(
+    rpc::Call<pb::DescribeDisks> /*call*/) {
+  pb::DescribeDisks::Reply reply;
+  pb::Heartbeat::Request report;
+  disks_.encode_disks(report);
+  *reply.mutable_disks() = report.disks();
+  CO_ASSIGN_OR_RETURN(*reply.mutable_servers(), co_await server_lists_.load_lists());
+  co_return reply;
 }
 
-Task<Status> finish_inventory(rpc::ChannelPointer channel, pb::ReportInventory::Request request) {
-  request.set_is_last(true);
-  CO_RETURN_IF_ERROR(co_await channel->call<pb::ReportInventory>(request, kCallTimeout));
-  co_return Status();
+std::vector<RoutedReplica> Inventory::list_copies(FileId file_id) const {
+  std::vector<RoutedReplica> copies;
+  for (const DiskPointer& disk : router_.list_disks()) {
+    for (ReplicaKey key{file_id, 0};;) {
+      const ReplicaPointer replica = disk->get_replicas().find_next_replica(key);
+      if (!replica || replica->get_key().file_id != file_id) break;
+      key.stripe = replica->get_key().stripe + 1;
+      if (replica->has_log()) copies.push_back({disk, replica});
+    }
+  }
+  return copies;
+}
+
+Inventory::Outcome<pb::ListInventory> Inventory::list_replicas(rpc::Call<pb::ListInventory> call) {
+  std::vector<StripingConstraint> constraints;
+  for (const uint32_t unit : call.request.candidate_units()) {
+    constraints.push_back({std::max(unit, kMinStripeUnit)});
+  }
+  const size_t page_size = runtime_.get_size_limit(kReplicasPerPage);
+  std::vector<RoutedReplica> page;
+  for (const FileId file_id : router_.list_files(call.request.start_after(), page_size,
+                                                 ReplicaTable::FileFilter::kStored)) {
+    if (page.size() >= page_size) break;
+    std::ranges::move(list_copies(file_id), std::back_inserter(page));
+  }
+  pb::ListInventory::Reply reply;
+  TaskGroup loads(runtime_, kMaxRunningLoadCount);
+  for (const RoutedReplica& source : page) {
+    co_await loads.start_task(
+        describe_replica(source, constraints, call.request, *reply.add_entries()));
+  }
+  CO_RETURN_IF_ERROR(co_await loads.finish());
+  co_return reply;
+}
+
+Inventory::Outcome<pb::JoinRestore> Inventory::join_restore(rpc::Call<pb::JoinRestore> call) {
+  const std::string prefix = fmt::format("diverged-{}-", call.request.restore().number());
+  for (const pb::InventoryEntry& entry : call.request.diverged()) {
+    for (const RoutedReplica& copy : list_copies(entry.file_id())) {
+      CO_ASSIGN_OR_RETURN(const bool is_diverged, co_await is_described_by(copy.replica, entry));
+      if (is_diverged) CO_RETURN_IF_ERROR(co_await set_replica_aside(copy, prefix));
+    }
+  }
+  router_.select_newest_copies();
+  // A change of the disks closes the channel, and the new disk has not been listed.
+  if (!call.channel->is_open()) {
+    co_return make_error(ErrorCode::kNotReady, "the disks have changed during the restore");
+  }
+  if (disks_.get_identity().cluster_id() != 0) {
+    pb::DiskIdentity changes;
+    *changes.mutable_restore() = call.request.restore();
+    changes.set_has_unreported_disk(false);
+    CO_RETURN_IF_ERROR(co_await disks_.update_identity(changes));
+  }
+  disks_.set_restoring(false);
+  co_return pb::JoinRestore::Reply();
 }
 
 }  // namespace leasefs::data

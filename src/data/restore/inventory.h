@@ -1,16 +1,30 @@
-// The data server's side of inventory.proto.
+// The data server's side of inventory.proto, apart from SAVESERVERLIST.
 #pragma once
 
-#include "data/service/disk_router.h"
-#include "protocol/inventory.pb.h"
+#include "data/restore/server_list_store.h"
 
 namespace leasefs::data {
 
-// Reports every stored replica on `channel` and carries out the actions of the replies, without
-// sending the last page. Replicas that are set aside keep their files, under the prefix
-// "diverged-`restore_number`-". Repeats the load of a replica until it succeeds or `channel` fails.
-Task<Status> report_stored_replicas(SharedContext& server, DiskRouter& router,
-                                    rpc::ChannelPointer channel, uint32_t restore_number);
-Task<Status> finish_inventory(rpc::ChannelPointer channel, pb::ReportInventory::Request request);
+class Inventory {
+ public:
+  template <typename M>
+  using Outcome = Task<Result<rpc::Response<M>>>;
+
+  Inventory(Runtime& runtime, DiskRouter& router, DiskManager& disks, ServerListStore& server_lists)
+      : runtime_(runtime), router_(router), disks_(disks), server_lists_(server_lists) {}
+
+  Outcome<pb::DescribeDisks> describe_disks(rpc::Call<pb::DescribeDisks> call);
+  Outcome<pb::ListInventory> list_replicas(rpc::Call<pb::ListInventory> call);
+  Outcome<pb::JoinRestore> join_restore(rpc::Call<pb::JoinRestore> call);
+
+ private:
+  // Includes the copies that the router does not use.
+  [[nodiscard]] std::vector<RoutedReplica> list_copies(FileId file_id) const;
+
+  Runtime& runtime_;
+  DiskRouter& router_;
+  DiskManager& disks_;
+  ServerListStore& server_lists_;
+};
 
 }  // namespace leasefs::data

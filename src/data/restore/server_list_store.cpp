@@ -1,7 +1,5 @@
 #include "data/restore/server_list_store.h"
 
-#include <spdlog/spdlog.h>
-
 #include <set>
 
 #include "data/disk/directory.h"
@@ -22,7 +20,7 @@ Task<Result<rpc::Response<pb::SaveServerList>>> ServerListStore::save_list(
     rpc::Call<pb::SaveServerList> call) {
   // The caller repeats its request, so none queues behind a disk that hangs.
   const pb::DiskIdentity& identity = disks_.get_identity();
-  if (identity.cluster_id() == 0 || identity.has_unreported_disk() || !mutex_.can_acquire(1)) {
+  if (identity.cluster_id() == 0 || !mutex_.can_acquire(1)) {
     co_return make_error(ErrorCode::kRetryLater, "the server list cannot be saved yet");
   }
   const auto permit = co_await mutex_.acquire();
@@ -43,9 +41,9 @@ Task<Result<pb::ServerList>> ServerListStore::load_lists() {
   for (const DiskPointer& disk : router_.list_disks()) {
     const Result<std::string> content = co_await load_message_file(disk, kServerListName);
     if (!content) {
-      spdlog::error("cannot read {}/{} after a restore: {}; repair the disk, or remove the file",
-                    disk->get_path(), kServerListName, content.error().message);
-      co_return tl::unexpected(content.error());
+      co_return make_error(ErrorCode::kIo,
+                           "cannot read {}/{}: {}; repair the disk, or remove the file",
+                           disk->get_path(), kServerListName, content.error().message);
     }
     pb::ServerList list;
     if (!list.ParseFromString(*content) ||
@@ -53,7 +51,7 @@ Task<Result<pb::ServerList>> ServerListStore::load_lists() {
       continue;
     }
     for (const pb::ServerList::Member& member : list.members()) {
-      if (seen_members.insert(member.SerializeAsString()).second) *merged.add_members() = member;
+      if (seen_members.insert(member.name()).second) *merged.add_members() = member;
     }
   }
   co_return merged;

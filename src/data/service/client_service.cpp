@@ -150,15 +150,6 @@ Task<Result<rpc::Response<M>>> refuse_misdirected_call(std::string expected_name
                        expected_name, own_name);
 }
 
-uint32_t count_stored_batches(const ReplicaState& state, const StripeRecord& record) {
-  if (record.kind != pb::RECORD_COMMIT) return 0;
-  const BatchId first_id{record.first_operand, record.second_operand, 0};
-  if (state.is_finished(first_id)) return record.batch_count;
-  const BatchId end_id{record.first_operand, record.second_operand, record.batch_count};
-  const auto& batches = state.get_uncommitted_batches();
-  return std::distance(batches.lower_bound(first_id), batches.lower_bound(end_id));
-}
-
 }  // namespace
 
 template <typename M>
@@ -444,10 +435,6 @@ ClientService::Outcome<pb::InspectReplica> ClientService::handle_inspect_replica
       [digest, index = view.index] { *digest = index->compute_digest(); });
   reply.set_index_digest(*digest);
   reply.set_stored_bytes(replica->get_stored_bytes());
-  CO_ASSIGN_OR_RETURN(const auto records, decode_stripe_records(call.request.records()));
-  for (const StripeRecord& record : records) {
-    reply.add_batch_counts(count_stored_batches(store->get_state(), record));
-  }
   co_return reply;
 }
 

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "data/restore/inventory.h"
-
 namespace leasefs::data {
 namespace {
 
@@ -51,6 +49,9 @@ ControlLoop::ControlLoop(SharedContext& server, DiskRouter& router, DiskManager&
   dispatcher_.add_handler(rpc::Role::kServer, this, &ControlLoop::handle_update_replicas);
   dispatcher_.add_handler(rpc::Role::kServer, &key_policies_, &KeyPolicyStore::exchange_policies);
   dispatcher_.add_handler(rpc::Role::kServer, &server_lists_, &ServerListStore::save_list);
+  dispatcher_.add_handler(rpc::Role::kServer, &inventory_, &Inventory::describe_disks);
+  dispatcher_.add_handler(rpc::Role::kServer, &inventory_, &Inventory::list_replicas);
+  dispatcher_.add_handler(rpc::Role::kServer, &inventory_, &Inventory::join_restore);
   link_.emplace(server.runtime, server.network,
                 rpc::MetadataLink::Options{
                     .addresses = server.options.metadata_addresses,
@@ -62,7 +63,6 @@ ControlLoop::ControlLoop(SharedContext& server, DiskRouter& router, DiskManager&
   scope_.spawn(run_heartbeats());
   scope_.spawn(prune_fences_periodically());
   scope_.spawn(run_scrubs());
-  scope_.spawn(record_disk_replacements());
 }
 
 void ControlLoop::stop_serving() {
@@ -111,42 +111,22 @@ Task<Status> ControlLoop::register_server(rpc::ChannelPointer channel) {
     co_return tl::unexpected(error);
   }
   last_refusal_.clear();
+  disks_.set_restoring(response->reply.is_restoring());
+  if (response->reply.is_restoring()) {
+    spdlog::info("waiting for `leasefs metadata finish-restore`");
+    co_return Status();
+  }
   disks_.set_last_boot_id(request.boot_id());
   incarnation_ = response->reply.incarnation();
-  CO_RETURN_IF_ERROR(co_await join_cluster(std::move(channel), response->reply));
-  server_.heartbeat_urgent.notify_all();
-  co_return Status();
-}
-
-// The identity names a restore only once the metadata server knows the replicas from before it, and
-// before the first update that follows it.
-Task<Status> ControlLoop::join_cluster(rpc::ChannelPointer channel, pb::Register::Reply reply) {
-  pb::ReportInventory::Request last_page;
-  last_page.set_is_partial(server_.has_missing_disk || disks_.has_replaced_disk());
-  last_page.set_empty_disk_incarnation(disks_.get_identity().empty_disk_incarnation());
-  if (reply.needs_inventory()) {
-    CO_RETURN_IF_ERROR(
-        co_await report_stored_replicas(server_, router_, channel, reply.restore().number()));
-    CO_ASSIGN_OR_RETURN(*last_page.mutable_servers(), co_await server_lists_.load_lists());
-    if (channel != channel_.lock()) {
-      co_return make_error(ErrorCode::kNotReady, "the disks have changed during the inventory");
-    }
-  }
-  const pb::DiskIdentity& identity = disks_.get_identity();
-  const bool has_empty_disk = identity.cluster_id() == 0 || disks_.has_replaced_disk();
-  if (reply.needs_inventory() || identity.cluster_id() == 0 ||
-      (has_empty_disk && !identity.has_unreported_disk()) ||
-      identity.restore().id() != reply.restore().id()) {
+  if (identity.cluster_id() == 0) {
     pb::DiskIdentity changes;
-    changes.set_cluster_id(reply.cluster_id());
-    if (identity.cluster_id() == 0) changes.set_first_boot_id(boot_id_);
-    if (has_empty_disk) changes.set_empty_disk_incarnation(reply.incarnation());
-    *changes.mutable_restore() = reply.restore();
-    if (identity.has_unreported_disk()) changes.set_has_unreported_disk(false);
+    changes.set_cluster_id(response->reply.cluster_id());
+    changes.set_first_boot_id(boot_id_);
+    *changes.mutable_restore() = response->reply.restore();
     CO_RETURN_IF_ERROR(co_await disks_.update_identity(changes));
   }
-  if (!reply.needs_inventory()) co_return Status();
-  co_return co_await finish_inventory(std::move(channel), std::move(last_page));
+  server_.heartbeat_urgent.notify_all();
+  co_return Status();
 }
 
 ControlLoop::Outcome<pb::ApplyFences> ControlLoop::handle_apply_fences(
@@ -211,18 +191,6 @@ Task<> ControlLoop::prune_fences_periodically() {
   while (true) {
     co_await sleep_for(server_.runtime, kFencePruningInterval);
     server_.admission.prune_fences();
-  }
-}
-
-// An empty disk causes no registration. The failure of its predecessor has started an incarnation.
-Task<> ControlLoop::record_disk_replacements() {
-  while (true) {
-    co_await sleep_for(server_.runtime, kHeartbeatInterval);
-    if (!is_ready_ || !disks_.has_undated_disk_loss()) continue;
-    pb::DiskIdentity changes;
-    changes.set_empty_disk_incarnation(incarnation_);
-    // After a failure, the disk probes store the identity.
-    std::ignore = co_await disks_.update_identity(changes);
   }
 }
 

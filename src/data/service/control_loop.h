@@ -1,7 +1,7 @@
 // The data server's side of control.proto.
 #pragma once
 
-#include "data/restore/server_list_store.h"
+#include "data/restore/inventory.h"
 #include "data/service/disk_manager.h"
 #include "data/service/expiry_verifier.h"
 #include "data/service/key_policy_store.h"
@@ -34,8 +34,6 @@ class ControlLoop {
   };
 
   Task<Status> register_server(rpc::ChannelPointer channel);
-  // Does what the reply to REGISTER asks for.
-  Task<Status> join_cluster(rpc::ChannelPointer channel, pb::Register::Reply reply);
   // Registers like a restarted process, so that the metadata server learns what the disks lack.
   void start_incarnation();
   Outcome<pb::ApplyFences> handle_apply_fences(rpc::Call<pb::ApplyFences> call);
@@ -43,7 +41,6 @@ class ControlLoop {
 
   Task<> run_heartbeats();
   Task<> prune_fences_periodically();
-  Task<> record_disk_replacements();
   Task<> send_heartbeat(rpc::ChannelPointer channel);
   pb::Heartbeat::Request make_heartbeat();
   // Returns true if no report is left.
@@ -80,6 +77,7 @@ class ControlLoop {
   SpaceMonitor space_monitor_{server_, router_};
   KeyPolicyStore key_policies_{server_, router_, disks_};
   ServerListStore server_lists_{server_.runtime, router_, disks_};
+  Inventory inventory_{server_.runtime, router_, disks_, server_lists_};
   rpc::Dispatcher dispatcher_;
   RewriteService rewrite_service_{router_, dispatcher_};
   std::optional<rpc::MetadataLink> link_;

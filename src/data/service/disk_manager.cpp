@@ -21,9 +21,6 @@ constexpr Duration kVerificationTimeout = 500ms;
 constexpr Duration kMaxReuseDelay = 10min;
 // After this time out of use, a disk that hung counts as any other failed disk.
 constexpr Duration kMaxHangDuration = 15min;
-// The checksum of the empty path. Its DirectoryRecord represents a replaced or removed disk until a
-// registration sets `empty_disk_incarnation`.
-constexpr uint32_t kLostDiskChecksum = 0;
 
 // The server starts without a disk that has any other error.
 bool is_configuration_error(const Status& status) {
@@ -42,26 +39,6 @@ bool has_directory(const pb::DiskIdentity& identity, uint32_t path_checksum) {
                             &pb::DirectoryRecord::path_checksum) > 0;
 }
 
-// True if the newest identity on `disks`, which is not empty, lists a directory that is neither in
-// `paths` nor has moved to one of them.
-bool has_removed_directory(const std::vector<DiskPointer>& disks,
-                           const std::vector<std::string>& paths) {
-  const DiskPointer newest_disk = std::ranges::max(disks, {}, [](const DiskPointer& disk) {
-    return disk->get_probe().get_stored_identity().generation();
-  });
-  const pb::DiskIdentity& identity = newest_disk->get_probe().get_stored_identity();
-  const auto is_listed = [&](const std::string& path) {
-    return has_directory(identity, compute_crc32c(path));
-  };
-  const auto is_moved = [&](const DiskPointer& disk) {
-    return disk->get_probe().get_stored_identity().cluster_id() != 0 &&
-           !is_listed(disk->get_path());
-  };
-  return has_directory(identity, kLostDiskChecksum) ||
-         std::ranges::count_if(paths, is_listed) + std::ranges::count_if(disks, is_moved) <
-             identity.directories_size();
-}
-
 Task<Status> verify_disk(DiskPointer disk, size_t& located_count) {
   CO_RETURN_IF_ERROR(co_await disk->get_probe().check_directory());
   ++located_count;
@@ -72,10 +49,9 @@ bool is_same_cluster(const pb::DiskIdentity& left, const pb::DiskIdentity& right
   return left.cluster_id() == right.cluster_id() && left.restore().id() == right.restore().id();
 }
 
-// True if one of the two has missed a restore of the metadata.
-bool is_disk_unreported(const pb::DiskIdentity& disk, const pb::DiskIdentity& others) {
-  return disk.has_unreported_disk() ||
-         (disk.cluster_id() != 0 && others.cluster_id() != 0 && !is_same_cluster(disk, others));
+// The attempts to finish one restore have ascending ids.
+std::pair<uint32_t, uint64_t> get_restore_order(const pb::DiskIdentity& identity) {
+  return {identity.restore().number(), identity.restore().id()};
 }
 
 }  // namespace
@@ -101,9 +77,10 @@ Task<Status> DiskManager::open_disks() {
   for (Slot& slot : slots_) {
     if (!slot.is_attempted) begin_hang(slot);
   }
-  if (has_removed_directory(router_.list_disks(), shared_.options.directories)) {
-    has_replaced_disk_ = true;
-    record_mount_depth(kLostDiskChecksum, 0);
+  // A disk that was opened before one with a later restore is about to be detached.
+  const auto is_outdated = [this](const DiskPointer& disk) { return !check_restore(*disk); };
+  while (std::ranges::any_of(router_.list_disks(), is_outdated)) {
+    co_await sleep_for(shared_.runtime, kCheckInterval);
   }
   advance_generation();
   // A directory that is added to the server must name the cluster before it stores a replica.
@@ -189,14 +166,8 @@ Task<Status> DiskManager::attach_disk(Slot& slot) {
   const auto disk = std::make_shared<DiskStore>(shared_, slot.path, std::move(opened));
   CO_RETURN_IF_ERROR(co_await disk->load_directory());
   DiskProbe& probe = disk->get_probe();
-  const bool is_unreported = is_disk_unreported(probe.get_stored_identity(), identity_);
   CO_RETURN_IF_ERROR(merge_identity(probe.get_stored_identity()));
-  // Before the disk names the present restore.
-  if (is_unreported) require_inventory();
-  if (!location.has_identity && has_directory(identity_, compute_crc32c(slot.path))) {
-    has_replaced_disk_ = true;
-    record_mount_depth(kLostDiskChecksum, 0);
-  }
+  CO_RETURN_IF_ERROR(check_restore(*disk));
   slot.mount.set_mount_depth(location.mount_depth);
   slot.mount.set_stored_mount_depth(get_mount_depth(probe.get_stored_identity(), slot.path));
   record_mount_depth(compute_crc32c(slot.path), location.mount_depth);
@@ -208,8 +179,6 @@ Task<Status> DiskManager::attach_disk(Slot& slot) {
     if (!has_error(status, ErrorCode::kNoSpace)) CO_RETURN_IF_ERROR(status);
   }
   co_await router_.add_disk(disk);
-  // An inventory without this disk may have ended meanwhile.
-  if (is_unreported) require_inventory();
   if (is_started_ && identity_.cluster_id() != 0 &&
       !is_same_cluster(probe.get_stored_identity(), identity_)) {
     router_.remove_disk(*disk);
@@ -224,14 +193,16 @@ Task<Status> DiskManager::attach_disk(Slot& slot) {
   if (!is_started_) co_return Status();
   const size_t replica_count = disk->get_replicas().get_replica_count();
   spdlog::info("the data directory {} is in use, with {} replicas", slot.path, replica_count);
-  if (replica_count > 0 || is_unreported) observer_();
+  if (replica_count > 0) observer_();
   co_return Status();
 }
 
-void DiskManager::require_inventory() {
-  identity_.set_has_unreported_disk(true);
-  durable_identity_.set_has_unreported_disk(true);
-  router_.set_keeping_copies(true);
+Status DiskManager::check_restore(DiskStore& disk) const {
+  const pb::DiskIdentity& stored = disk.get_probe().get_stored_identity();
+  if (is_restoring_ || stored.cluster_id() == 0 || is_same_cluster(stored, identity_)) return {};
+  return make_error(ErrorCode::kIo,
+                    "it has missed a restore of the metadata, so its data is kept and not used; "
+                    "empty it, or include it in another restore");
 }
 
 Status DiskManager::merge_identity(const pb::DiskIdentity& stored) {
@@ -242,18 +213,13 @@ Status DiskManager::merge_identity(const pb::DiskIdentity& stored) {
                       "it belongs to cluster {:016x}, and the other directories to cluster {:016x}",
                       stored.cluster_id(), identity_.cluster_id());
   }
-  const uint32_t restore_number = identity_.restore().number();
-  if (stored.restore().number() > restore_number && !is_started_) {
+  if (get_restore_order(stored) > get_restore_order(identity_) && (!is_started_ || is_restoring_)) {
     *identity_.mutable_restore() = stored.restore();
-  } else if (stored.restore().number() >= restore_number &&
-             stored.restore().id() != identity_.restore().id()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "it belongs to another restore of the metadata than the other directories");
+    *durable_identity_.mutable_restore() = stored.restore();
   }
   identity_.set_cluster_id(stored.cluster_id());
-  identity_.set_empty_disk_incarnation(
-      std::max(identity_.empty_disk_incarnation(), stored.empty_disk_incarnation()));
   if (is_started_) return {};
+  if (stored.has_unreported_disk()) identity_.set_has_unreported_disk(true);
   if (identity_.first_boot_id() == 0) identity_.set_first_boot_id(stored.first_boot_id());
   if (stored.generation() >= identity_.generation())
     identity_.set_last_boot_id(stored.last_boot_id());
@@ -292,6 +258,7 @@ Task<Status> DiskManager::monitor_disk(Slot& slot) {
   Duration& probe_duration = slot.probe_duration = {};
   while (disk.get_probe().get_status()) {
     co_await sleep_for(shared_.runtime, kCheckInterval);
+    CO_RETURN_IF_ERROR(check_restore(disk));
     stall_duration =
         std::min(stall_duration + kCheckInterval, disk.get_storage().get_stall_duration());
     probe_duration = std::min(probe_duration + kCheckInterval, disk.get_probe().get_running_time());
@@ -335,30 +302,18 @@ Task<> DiskManager::release_disk(DiskPointer disk) {
   } while (disk.use_count() > 1);
 }
 
-bool DiskManager::has_undated_disk_loss() const {
-  return has_directory(identity_, kLostDiskChecksum);
-}
-
 Task<Status> DiskManager::update_identity(pb::DiskIdentity changes) {
   if (changes.has_completed_scrub()) identity_.clear_completed_scrub();
-  if (changes.empty_disk_incarnation() != 0 && has_directory(identity_, kLostDiskChecksum)) {
-    // The records are sorted by checksum.
-    identity_.mutable_directories()->DeleteSubrange(0, 1);
-  }
   identity_.MergeFrom(changes);
-  router_.set_keeping_copies(identity_.has_unreported_disk());
   for (const DiskPointer& disk : router_.list_disks()) {
     DiskProbe& probe = disk->get_probe();
     // With several disks, the probes store the other fields.
     const bool is_deferred = slots_.size() > 1 || changes.completed_scrub_id() == 0;
     const pb::DiskIdentity& stored = probe.get_stored_identity();
     const bool is_optional = is_deferred && is_same_cluster(stored, identity_);
-    if (is_optional && (disk->is_stalled() ||
-                        stored.empty_disk_incarnation() >= changes.empty_disk_incarnation())) {
-      continue;
-    }
+    if (is_optional) continue;
     const Status status = co_await probe.store_identity(identity_);
-    if (status || is_optional) continue;
+    if (status) continue;
     spdlog::error("cannot save the identity in {}: {}", disk->get_path(), status.error().message);
     co_return status;
   }

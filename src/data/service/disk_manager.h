@@ -21,10 +21,8 @@ class DiskManager {
 
   // Its cluster_id is 0 until every disk has stored that.
   [[nodiscard]] const pb::DiskIdentity& get_identity() const { return durable_identity_; }
-  // True if this process has found an empty disk in place of one that the server has used.
-  [[nodiscard]] bool has_replaced_disk() const { return has_replaced_disk_; }
-  // True if `empty_disk_incarnation` has not been set since a disk was replaced or removed.
-  [[nodiscard]] bool has_undated_disk_loss() const;
+  // While a restore is pending, disks that have missed an earlier one are used too.
+  void set_restoring(bool is_restoring) { is_restoring_ = is_restoring; }
   // Durably overwrites the fields of the identity that are not zero in `changes`.
   Task<Status> update_identity(pb::DiskIdentity changes);
   // The next probe of each disk stores it, so a full or stalled disk does not delay a registration.
@@ -60,7 +58,8 @@ class DiskManager {
   Task<Status> attach_disk(Slot& slot);
   Task<Result<DirectoryLocation>> locate_directory(Slot& slot);
   [[nodiscard]] Status check_mount_point(const Slot& slot, const DirectoryLocation& location) const;
-  void require_inventory();
+  // Fails if `disk` has missed a restore that another disk of the server has joined.
+  [[nodiscard]] Status check_restore(DiskStore& disk) const;
   Status merge_identity(const pb::DiskIdentity& stored);
   void record_mount_depth(uint32_t path_checksum, uint32_t mount_depth);
   void advance_generation();
@@ -82,7 +81,7 @@ class DiskManager {
   pb::DiskIdentity identity_;  // What each disk should store.
   pb::DiskIdentity durable_identity_;
   bool is_started_ = false;
-  bool has_replaced_disk_ = false;
+  bool is_restoring_ = false;
   std::function<void()> observer_ = [] {};
   Condition slot_changed_;
   TaskScope scope_;

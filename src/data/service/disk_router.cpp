@@ -217,7 +217,7 @@ Task<> DiskRouter::run_copy_removal() {
 Task<> DiskRouter::remove_superseded_copy(DiskPointer disk, ReplicaKey key) {
   const RoutedReplica used = find_replica(key);
   ReplicaPointer superseded = disk->get_replicas().find_replica(key);
-  if (used.disk == disk || is_keeping_copies_) co_return;
+  if (used.disk == disk) co_return;
   if (superseded && superseded->has_log()) {
     if (!used.replica || used.disk->is_stalled() || disk->is_stalled() ||
         !co_await merge_copies(shared_, *used.replica, *superseded) ||
@@ -458,9 +458,6 @@ Status DiskRouter::split_update(const pb::FileUpdate& update, bool may_remove) {
     part.set_epoch(update.epoch());
     for (const pb::ReplicaUpdate& replica : update.replicas()) {
       if (route_stripe(replica.stripe())) *part.add_replicas() = replica;
-    }
-    for (const uint32_t stripe : update.unprotected_stripes()) {
-      if (route_stripe(stripe)) part.add_unprotected_stripes(stripe);
     }
     RETURN_IF_ERROR(
         entry.disk->get_replicas().apply_update(part, may_remove, std::move(kept_stripes)));

@@ -22,8 +22,6 @@ class DiskRouter {
   // task completes.
   Task<> add_disk(DiskPointer disk);
   void remove_disk(const DiskStore& disk);
-  // While it is set, no superseded copy is removed, since it may be from before a restore.
-  void set_keeping_copies(bool is_keeping) { is_keeping_copies_ = is_keeping; }
   // After an inventory, which has loaded every copy and removed those of another history: uses the
   // copy of each replica that has the highest version.
   void select_newest_copies();
@@ -104,7 +102,6 @@ class DiskRouter {
   absl::btree_map<FileId, uint64_t> update_epochs_;  // Of recent updates, with several disks.
   Condition update_applied_;
   bool is_started_ = false;
-  bool is_keeping_copies_ = false;
   Semaphore mutex_;  // Held by add_disk().
   TaskScope scope_;
 };

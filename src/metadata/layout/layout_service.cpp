@@ -4,7 +4,6 @@
 #include "metadata/layout/soft_layout_service.h"
 #include "metadata/namespace/inode_records.h"
 #include "metadata/namespace/permissions.h"
-#include "metadata/restore/inventory.h"
 #include "metadata/state/unreported_losses.h"
 #include "protocol/open_request.h"
 #include "protocol/segment_limit.h"
@@ -55,7 +54,6 @@ Result<const File*> check_existing_file(const Term& term, const Caller& caller,
   }
   access &= ~get_previous_access(term, *file, request);
   RETURN_IF_ERROR(check_access(caller.credentials, *path.inode, access));
-  RETURN_IF_ERROR(check_inventories(state, *file));
   return file;
 }
 

@@ -9,8 +9,6 @@
 #include "metadata/namespace/permissions.h"
 #include "metadata/namespace/system_attributes.h"
 #include "metadata/quota/quota_checks.h"
-#include "metadata/restore/inventory.h"
-#include "metadata/restore/path_restriction.h"
 #include "protocol/acl.h"
 
 namespace leasefs::metadata {
@@ -125,13 +123,11 @@ Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
     CO_ASSIGN_OR_RETURN(
         *record.add_mutations()->mutable_set_attributes(),
         change_attributes(caller.credentials, *inode, request, term_.runtime.get_wall_time_ns()));
-    count_search_change(*inode, *record.mutable_mutations(0)->mutable_set_attributes());
     CO_RETURN_IF_ERROR(check_owner_change_quotas(term_, record.mutations(0).set_attributes()));
     CO_RETURN_IF_ERROR(directory_leases_.check_change(*inode));
     bool is_redundant = false;  // As when every rank of a job sets the same size.
     if (request.has_size()) {
       CO_ASSIGN_OR_RETURN(const File* file, check_resize(caller, *inode, request));
-      CO_RETURN_IF_ERROR(check_inventories(term_.state, *file));
       CO_ASSIGN_OR_RETURN(const bool is_admitted,
                           co_await guard.try_admit(*file, ExecutableGuard::Access::kWrite));
       if (!is_admitted) continue;

@@ -7,7 +7,6 @@
 
 #include "metadata/namespace/path_resolution.h"
 #include "metadata/namespace/permissions.h"
-#include "metadata/restore/restoration.h"
 #include "metadata/state/lost_ranges.h"
 #include "metadata/state/unreported_losses.h"
 #include "protocol/lost_writes.h"
@@ -49,13 +48,6 @@ bool add_reported_ranges(stored::Record& record, const File& file, const pb::Tic
   return true;
 }
 
-// A restore derives later marks from abort records. A failed write-back aborts no layout, and the
-// abort of an evicted client may precede the backup.
-bool needs_abort_record(const State& state, const File& file, LayoutId layout_id) {
-  // A client from before a restore must not fork a file whose newest replicas may be unreported.
-  return !file.is_restored || layout_id >= get_restore_id_boundary(state);
-}
-
 }  // namespace
 
 Task<Result<pb::MarkIncomplete::Reply>> IncompleteFileService::mark_incomplete(
@@ -83,9 +75,6 @@ Task<Result<pb::MarkIncomplete::Reply>> IncompleteFileService::mark_incomplete(
   if (file == nullptr) co_return reply;
   stored::Record record;
   const bool has_lost_writes = add_reported_ranges(record, *file, ticket, request);
-  if (!record.mutations().empty() && needs_abort_record(term_.state, *file, ticket.layout_id())) {
-    record.mutable_mutations(0)->mutable_set_lost_ranges()->set_abort_id(term_.allocate_id(record));
-  }
   if (is_report_outstanding(*file, ticket.layout_id())) {
     add_loss_report(record, *file, ticket.layout_id(), has_lost_writes);
   }

@@ -5,7 +5,6 @@
 #include "metadata/namespace/metadata_space.h"
 #include "metadata/namespace/permissions.h"
 #include "metadata/quota/quota_checks.h"
-#include "metadata/restore/path_restriction.h"
 #include "metadata/state/unreported_losses.h"
 
 namespace leasefs::metadata {
@@ -166,8 +165,6 @@ Result<FileId> add_new_inode(stored::Record& record, Term& term, const DataServe
   const pb::StripingOptions striping = inherit_striping(*path.directory, request.striping());
   if (S_ISREG(mode)) {
     RETURN_IF_ERROR(place_file(term, servers, striping, *creation.mutable_file()));
-    creation.mutable_file()->set_path_checksum(
-        compute_directory_checksum(term.state, path.directory->get_id()));
   }
   if (S_ISDIR(mode)) *attributes.mutable_striping() = striping;
   if (S_ISLNK(mode)) attributes.set_symlink_target(request.symlink_target());

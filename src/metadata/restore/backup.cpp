@@ -1,16 +1,14 @@
 #include "metadata/restore/backup.h"
 
-#include <absl/container/flat_hash_set.h>
-
-#include "metadata/restore/restoration.h"
-#include "metadata/restore/restored_times.h"
 #include "metadata/state/snapshot.h"
 #include "metadata/state/state.h"
-#include "metadata/state/unreported_losses.h"
 
 namespace leasefs::metadata {
 namespace {
 
+// A restore advances the cluster time and every epoch by these for each step of the restore number.
+constexpr Duration kRestoreTimeGap = std::chrono::years(2);
+constexpr uint64_t kRestoreEpochGap = uint64_t{1} << 32;
 // Leaves 92 of the 292 representable years of cluster time for operation.
 constexpr uint32_t kMaxRestoreNumber = 100;
 
@@ -29,28 +27,6 @@ Status remove_all_clients(State& state) {
   return {};
 }
 
-// An aborted writer may have marked its file after the backup, and cannot report again. One from
-// before the previous restore had been stopped by then. Returns the marked files.
-absl::flat_hash_set<FileId> mark_files_with_unreported_losses(State& state) {
-  absl::flat_hash_set<FileId> file_ids;
-  for (auto& [file_id, file] : state.files) {
-    if (!may_be_incomplete(file, get_restore_id_boundary(state))) continue;
-    file.lost_ranges.add_range({0, std::max<uint64_t>(file.size, 1)});
-    file.hides_lost_ranges = true;
-    file_ids.insert(file_id);
-  }
-  return file_ids;
-}
-
-// By file, for those that have a layout.
-absl::flat_hash_map<FileId, LayoutId> find_first_layouts(const State& state) {
-  absl::flat_hash_map<FileId, LayoutId> layout_ids;
-  for (const auto& [file_id, file] : state.files) {
-    if (!file.layout_ids.empty()) layout_ids[file_id] = *file.layout_ids.begin();
-  }
-  return layout_ids;
-}
-
 // Any entry may have been undeleted after the backup.
 void extend_trash_retention(State& state, int64_t wall_time_ns) {
   const TrashTable::Entries entries = state.trash.get_entries();
@@ -66,52 +42,84 @@ void extend_trash_retention(State& state, int64_t wall_time_ns) {
   }
 }
 
+void add_open_file(const State& state, const File& file, stored::PendingRestore& pending) {
+  const auto is_padded = [](const auto& entry) {
+    return std::ranges::any_of(entry.value.records, is_padding);
+  };
+  if (std::ranges::none_of(file.stripes.get_entries(), is_padded)) {
+    return pending.add_open_file_ids(file.id);
+  }
+  for (const LayoutId layout_id : file.layout_ids) {
+    pb::BackupWriter& writer = *pending.add_writers();
+    writer.set_file_id(file.id);
+    writer.set_layout_id(layout_id);
+    writer.set_last_transaction(state.layouts.at(layout_id).last_transaction);
+  }
+}
+
+// The backup of an unfinished restore lacks the same changes as the backup before it.
+void record_pending_restore(State& state, uint64_t restore_id, uint64_t epoch_gap) {
+  stored::PendingRestore& pending = *state.settings.mutable_pending_restore();
+  if (pending.first_lost_id() == 0) pending.set_first_lost_id(state.next_id);
+  pending.set_first_restore_id(restore_id);
+  pending.set_epoch_gap(pending.epoch_gap() + epoch_gap);
+  for (const FileId file_id : state.writable_file_ids) {
+    add_open_file(state, state.files.at(file_id), pending);
+  }
+  pending.mutable_unverifiable_file_ids()->Add(state.legacy.adopted_file_ids.begin(),
+                                               state.legacy.adopted_file_ids.end());
+  pending.clear_active_address();
+}
+
 }  // namespace
 
-Result<std::string> prepare_restored_state(std::string_view snapshot,
-                                           std::span<const std::string> records,
-                                           pb::RestoreIdentity restore, int64_t wall_time_ns) {
+Result<stored::Settings> read_settings(const journal::Backup& backup) {
+  stored::Settings settings;
+  const auto read_record = [&](std::string_view bytes) -> Status {
+    ASSIGN_OR_RETURN(const stored::Record record, parse_record(bytes));
+    for (const stored::Mutation& mutation : record.mutations()) {
+      if (mutation.has_set_settings()) settings = mutation.set_settings();
+    }
+    return {};
+  };
+  if (std::string_view snapshot = backup.state(); !snapshot.empty()) {
+    ASSIGN_OR_RETURN(const std::string_view first_record, take_snapshot_record(snapshot));
+    RETURN_IF_ERROR(read_record(first_record));
+  }
+  for (const std::string& record : backup.records()) RETURN_IF_ERROR(read_record(record));
+  return settings;
+}
+
+Result<std::string> prepare_restored_state(const journal::Backup& backup,
+                                           const pb::RestoreIdentity& restore,
+                                           int64_t wall_time_ns) {
   State state;
-  RETURN_IF_ERROR(restore_snapshot(snapshot, state));
-  for (const std::string& record : records) RETURN_IF_ERROR(apply_serialized_record(state, record));
-  const absl::flat_hash_map<FileId, LayoutId> first_layout_ids = find_first_layouts(state);
-  const uint64_t first_lost_id = state.next_id;
-  const bool is_old_format = state.format_version <= 2;
-  const absl::flat_hash_set<FileId> marked_file_ids = mark_files_with_unreported_losses(state);
-  RETURN_IF_ERROR(remove_all_clients(state));
+  RETURN_IF_ERROR(restore_snapshot(backup.state(), state));
+  for (const std::string& record : backup.records()) {
+    RETURN_IF_ERROR(apply_serialized_record(state, record));
+  }
   const uint32_t previous_number = state.settings.restore().number();
-  if (restore.number() == 0) restore.set_number(previous_number + 1);
   if (restore.number() <= previous_number || restore.number() > kMaxRestoreNumber) {
     return make_error(ErrorCode::kInvalidArgument,
                       "restore number {} is outside the range {} to {} of this backup",
                       restore.number(), previous_number + 1, kMaxRestoreNumber);
   }
+  const uint32_t gap_count = restore.number() - previous_number;
+  record_pending_restore(state, restore.id(), gap_count * kRestoreEpochGap);
+  RETURN_IF_ERROR(remove_all_clients(state));
   *state.settings.mutable_restore() = restore;
   state.settings.set_awaits_key_policies(true);
-  const uint32_t gap_count = restore.number() - previous_number;
-  *state.settings.mutable_stamp_mapping() = create_stamp_mapping(state, gap_count, wall_time_ns);
-  // A backup that still awaits inventories lacks the same history as the previous one.
-  if (std::ranges::count(state.servers, stored::INVENTORY_AWAITED, &stored::Server::inventory) ==
-      0) {
-    state.settings.set_first_lost_id(first_lost_id);
-  }
   state.next_id += gap_count * kRestoreIdGap;
   for (stored::Server& server : state.servers) {
-    // A drained server may have been undrained after the backup.
-    server.set_inventory(server.is_removed() ? stored::INVENTORY_COMPLETE
-                                             : stored::INVENTORY_AWAITED);
+    server.clear_legacy_inventory();
     server.set_boot_id(0);
     server.set_incarnation(state.next_id++);
   }
   for (auto& [file_id, file] : state.files) {
-    const LayoutId* layout_id = find_value(first_layout_ids, file_id);
-    start_restoration(file, layout_id != nullptr ? *layout_id : first_lost_id, state.next_id,
-                      gap_count * kRestoreEpochGap);
-    file.restorations.back().set_drops_open_writes(is_old_format && layout_id != nullptr);
-    if (marked_file_ids.contains(file_id)) file.restorations.back().set_has_unreported_loss(true);
-    // An abort record would take a version that one mirror may have given to a later commit.
-    file.aborted_layout_ids.clear();
+    file.placement.epoch += gap_count * kRestoreEpochGap;
+    file.has_stale_batches |= !std::exchange(file.aborted_layout_ids, {}).empty();
   }
+  state.replica_merges.clear();
   state.settings.set_time_ceiling(state.settings.time_ceiling() +
                                   gap_count * kRestoreTimeGap.count());
   extend_trash_retention(state, wall_time_ns);

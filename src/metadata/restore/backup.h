@@ -2,22 +2,23 @@
 #pragma once
 
 #include <chrono>
-#include <span>
-#include <string>
 
 #include "common/result.h"
-#include "protocol/control.pb.h"
+#include "journal/entry.pb.h"
+#include "metadata/state/state.pb.h"
 
 namespace leasefs::metadata {
 
 inline constexpr std::chrono::days kMinRestoredRetention{7};
 
-// Applies `records` to `snapshot`, drops every client, and advances the id counter, the
-// incarnations, the epochs and the cluster time beyond any value that the lost part of the journal
-// can have used. A `restore` with number 0 gets the one after the backup's. The retention of
-// trash entries starts again at `wall_time_ns`. Returns the new snapshot.
-Result<std::string> prepare_restored_state(std::string_view snapshot,
-                                           std::span<const std::string> records,
-                                           pb::RestoreIdentity restore, int64_t wall_time_ns = 0);
+// Returns the settings at the end of `backup`, without building its state.
+Result<stored::Settings> read_settings(const journal::Backup& backup);
+
+// Drops every client of `backup`, and advances the id counter, the incarnations, the epochs and the
+// cluster time beyond any value that the lost part of the journal can have used. The retention of
+// trash entries starts again at `wall_time_ns`. Returns a snapshot with a stored::PendingRestore.
+Result<std::string> prepare_restored_state(const journal::Backup& backup,
+                                           const pb::RestoreIdentity& restore,
+                                           int64_t wall_time_ns = 0);
 
 }  // namespace leasefs::metadata

@@ -1,7 +1,5 @@
 #include "metadata/restore/server_list_copies.h"
 
-#include "metadata/restore/inventory.h"
-
 namespace leasefs::metadata {
 namespace {
 
@@ -36,12 +34,10 @@ Task<> ServerListCopies::send_list(ServerId server_id) {
     co_await sleep_for(term_.runtime, request_.servers().members_size() * kDelayPerMember);
     copies_[server_id].is_outdated = false;
     const RegisteredServer& server = servers_.get_server(server_id);
-    // The list from before a restore must be reported before it is replaced.
-    if (!server.is_connected() || is_inventory_missing(term_.state.get_server(server_id))) break;
+    if (!server.is_connected()) break;
     const rpc::ChannelPointer channel = server.channel;
     const auto response = co_await channel->call<pb::SaveServerList>(request_, kCallTimeout);
-    // A server of an earlier release keeps no list.
-    if (response || has_error(response, ErrorCode::kNotSupported)) continue;
+    if (response) continue;
     copies_[server_id].is_outdated = true;
     co_await sleep_for(term_.runtime, kServerListRetryDelay);
   }

@@ -11,7 +11,7 @@ class ServerListCopies {
  public:
   ServerListCopies(Term& term, DataServers& servers);
 
-  // Call it when the server has registered, and when it has finished an inventory.
+  // Call it when the server has registered.
   void request_copy(ServerId server_id);
 
  private:

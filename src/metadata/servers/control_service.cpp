@@ -1,6 +1,5 @@
 #include "metadata/servers/control_service.h"
 
-#include "metadata/restore/inventory.h"
 #include "metadata/servers/liveness_probes.h"
 
 namespace leasefs::metadata {
@@ -107,28 +106,7 @@ Task<Result<pb::Register::Reply>> ControlService::register_server(
   reply.set_incarnation(term_.state.get_server(*server_id).incarnation());
   reply.set_cluster_id(term_.state.settings.cluster_id());
   *reply.mutable_restore() = term_.state.settings.restore();
-  reply.set_needs_inventory(is_inventory_missing(term_.state.get_server(*server_id)));
   co_return reply;
-}
-
-Result<pb::ReportInventory::Reply> ControlService::process_inventory(
-    const Caller& caller, const pb::ReportInventory::Request& request) {
-  ASSIGN_OR_RETURN(const ServerId server_id, servers_.identify_server(*caller.channel));
-  pb::ReportInventory::Reply reply;
-  for (const pb::InventoryEntry& entry : request.entries()) {
-    reply.add_actions(request.is_partial() ? process_unreadable_replica(term_, server_id, entry)
-                                           : process_inventory_entry(term_, server_id, entry));
-  }
-  const bool is_missing = is_inventory_missing(term_.state.get_server(server_id));
-  if (request.is_last() && is_missing) {
-    servers_.adopt_members(request.servers());
-    servers_.finish_inventory(server_id, request);
-    server_list_copies_.request_copy(server_id);
-    updates_.restart_stream(server_id, /*needs_listing=*/true);
-    lost_stripe_marker_.request_scan();
-  }
-  if (is_missing) lost_stripe_marker_.get_deleted_file_detector().record_page(server_id, request);
-  return reply;
 }
 
 Result<pb::Heartbeat::Reply> ControlService::process_heartbeat(const Caller& caller,

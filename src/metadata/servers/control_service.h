@@ -1,13 +1,11 @@
-// The methods of data servers: REGISTER, REPORTINVENTORY and HEARTBEAT.
+// The methods of data servers: REGISTER and HEARTBEAT.
 #pragma once
 
 #include "metadata/layout/fences.h"
 #include "metadata/placement/repair.h"
-#include "metadata/restore/lost_stripe_marker.h"
 #include "metadata/restore/server_list_copies.h"
 #include "metadata/servers/update_stream.h"
 #include "metadata/sessions.h"
-#include "protocol/inventory.pb.h"
 
 namespace leasefs::metadata {
 
@@ -24,8 +22,6 @@ class ControlService {
 
   Task<Result<pb::Register::Reply>> register_server(const Caller& caller,
                                                     const pb::Register::Request& request);
-  Result<pb::ReportInventory::Reply> process_inventory(const Caller& caller,
-                                                       const pb::ReportInventory::Request& request);
   // Clears the lists of `request`.
   Result<pb::Heartbeat::Reply> process_heartbeat(const Caller& caller,
                                                  pb::Heartbeat::Request& request);
@@ -40,7 +36,6 @@ class ControlService {
   ReplicaTracker& tracker_;
   UpdateStream& updates_;
   Repair& repair_;
-  LostStripeMarker lost_stripe_marker_{term_, servers_};
   ServerListCopies server_list_copies_{term_, servers_};
 };
 

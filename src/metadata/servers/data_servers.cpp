@@ -1,126 +1,18 @@
 #include "metadata/servers/data_servers.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "common/checksum.h"
 #include "metadata/layout/serialized_field.h"
-#include "metadata/restore/inventory.h"
-#include "metadata/restore/restoration.h"
+#include "metadata/servers/registration.h"
 
 namespace leasefs::metadata {
 namespace {
 
 // New files wait at most this long for a minority of servers to register in a new term.
 constexpr Duration kMinorityRegistrationWait = 1s;
-constexpr size_t kMaxLabelLength = 255;
-constexpr const char* kUnknownDomainSuffix = " (unknown)";
-
-Status check_registration(const pb::Register::Request& request, const stored::Settings& settings) {
-  const uint64_t cluster_id = settings.cluster_id();
-  if (request.name().empty() || request.address().empty() ||
-      std::max({request.name().size(), request.address().size(), request.failure_domain().size()}) >
-          kMaxLabelLength) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "name and address must have 1 to {0} bytes, failure_domain at most {0}",
-                      kMaxLabelLength);
-  }
-  if (request.cluster_id() != 0 && request.cluster_id() != cluster_id) {
-    return make_error(ErrorCode::kNotPermitted,
-                      "the disk of data server {} belongs to cluster {:016x}, not to {:016x}",
-                      request.name(), request.cluster_id(), cluster_id);
-  }
-  const pb::RestoreIdentity& restore = request.restore();
-  if (restore.number() >= settings.restore().number() && restore.id() != settings.restore().id()) {
-    return make_error(ErrorCode::kNotPermitted,
-                      "the disk of data server {} was used after another restore of the metadata, "
-                      "whose ids this one would reuse; repeat `leasefs metadata restore` with "
-                      "--force --number {}",
-                      request.name(), restore.number() + 1);
-  }
-  if (request.cluster_id() == 0 || restore.id() == settings.restore().id()) return {};
-  if (request.has_applied_updates()) {
-    return make_error(ErrorCode::kNotPermitted,
-                      "data server {} has run since before the restore of the metadata; restart it",
-                      request.name());
-  }
-  return {};
-}
-
-// An empty mount point looks like a new disk, and may hide an identity from before the first mount.
-// A directory that was copied off its disk has that disk's depth in its identity.
-Status update_directories(const pb::Register::Request& request, stored::Server& server) {
-  if (request.directories_size() != request.directory_paths_size()) {
-    return make_error(ErrorCode::kInvalidArgument, "REGISTER has {} directories and {} paths",
-                      request.directories_size(), request.directory_paths_size());
-  }
-  if (request.directories().empty()) return {};
-  const auto known = std::exchange(*server.mutable_directories(), {});
-  for (int index = 0; index < request.directories_size(); ++index) {
-    pb::DirectoryMount directory = request.directories(index);
-    const auto last =
-        std::ranges::find(known, directory.path_checksum(), &pb::DirectoryMount::path_checksum);
-    const uint32_t last_depth = last != known.end() ? last->mount_depth() : 0;
-    if (!directory.has_mount_depth()) directory.set_mount_depth(last_depth);
-    if (std::max(directory.mount_depth(), directory.stored_mount_depth()) < last_depth) {
-      return make_error(ErrorCode::kNotPermitted,
-                        "the disk of {} is not mounted on data server {}; mount it or an empty "
-                        "one there, or change the path in data_dir",
-                        request.directory_paths(index), request.name());
-    }
-    directory.clear_stored_mount_depth();
-    *server.add_directories() = std::move(directory);
-  }
-  return {};
-}
-
-// Spellings that differ only in case or in surrounding white space name the same domain.
-std::string select_failure_domain(const pb::Register::Request& request, const State& state) {
-  const absl::string_view domain = absl::StripAsciiWhitespace(request.failure_domain());
-  if (domain.empty()) return request.name();
-  for (const stored::Server& server : state.servers) {
-    if (absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(server.failure_domain()), domain)) {
-      return server.failure_domain();
-    }
-  }
-  return std::string(domain);
-}
-
-stored::InventoryState select_inventory_state(const pb::Register::Request& request,
-                                              const stored::Server& server,
-                                              const stored::Settings& settings) {
-  const bool is_missing = is_inventory_missing(server);
-  if (request.cluster_id() == 0) {
-    return is_missing ? stored::INVENTORY_PARTIAL : server.inventory();
-  }
-  return is_missing || request.has_unreported_disk() ||
-                 request.restore().id() != settings.restore().id()
-             ? stored::INVENTORY_AWAITED
-             : server.inventory();
-}
-
-// Returns the record from which a server that joins under the name of `previous` starts.
-stored::Server reset_if_removed(const stored::Server& previous) {
-  if (!previous.is_removed()) return previous;
-  stored::Server server;
-  server.set_rejoin_count(previous.rejoin_count() + 1);
-  return server;
-}
-
-// True if `member` was added after the backup, and has registered as a new `server` with empty
-// disks before any list named it.
-bool has_rejoined_without_disks(const State& state, const stored::Server& server,
-                                const pb::ServerList::Member& member) {
-  const uint64_t boundary = get_restore_id_boundary(state);
-  return server.inventory() == stored::INVENTORY_COMPLETE && !server.is_removed() &&
-         server.rejoin_count() <= member.rejoin_count() && member.first_incarnation() < boundary &&
-         boundary <= server.first_incarnation() &&
-         (server.first_boot_id() != member.first_boot_id() ||
-          server.empty_disk_incarnation() > member.first_incarnation());
-}
 
 }  // namespace
 
@@ -163,25 +55,17 @@ Result<ServerId> DataServers::register_server(const rpc::ChannelPointer& channel
       term_.state.has_server(id) ? term_.state.get_server(id) : stored::Server();
   stored::Record record;
   stored::Server& stored = *record.add_mutations()->mutable_put_server() =
-      reset_if_removed(previous);
+      previous.is_removed() ? stored::Server() : previous;
   RETURN_IF_ERROR(update_directories(request, stored));
   stored.set_server_id(id);
   stored.set_name(request.name());
   stored.set_address(request.address());
-  // Earlier releases store no empty_disk_incarnation.
-  if (is_inventory_missing(stored) && request.cluster_id() != 0 &&
-      stored.first_boot_id() != request.first_boot_id()) {
-    stored.set_has_new_identity(true);
-  }
   stored.set_first_boot_id(request.first_boot_id());
   stored.set_failure_domain(select_failure_domain(request, term_.state));
-  stored.set_inventory(select_inventory_state(request, stored, term_.state.settings));
   const bool has_started = stored.incarnation() == 0 || stored.boot_id() != request.boot_id();
   if (has_started) {
     stored.set_boot_id(request.boot_id());
-    const uint64_t incarnation = term_.allocate_id(record);
-    if (stored.incarnation() == 0) stored.set_first_incarnation(incarnation);
-    stored.set_incarnation(incarnation);
+    stored.set_incarnation(term_.allocate_id(record));
     spdlog::info("data server {} has started at {}", request.name(), request.address());
   }
   if (stored.SerializeAsString() != previous.SerializeAsString()) {
@@ -205,84 +89,13 @@ void DataServers::write_server(const stored::Server& server) {
   term_.write_record(std::move(record));
 }
 
-void DataServers::adopt_members(const pb::ServerList& list) {
-  for (const pb::ServerList::Member& member : list.members()) {
-    const ServerId id = find_server_id(member.name()).value_or(servers_.size() + 1);
-    if (id > kMaxServerCount) continue;
-    if (term_.state.has_server(id)) {
-      stored::Server known = term_.state.get_server(id);
-      if (has_rejoined_without_disks(term_.state, known, member)) {
-        known.set_first_incarnation(member.first_incarnation());
-        known.set_inventory(stored::INVENTORY_PARTIAL);
-        write_server(known);
-      }
-      // It may have mirrored a server of either domain. Its registration sets the domain again.
-      if (is_inventory_missing(known) && known.boot_id() == 0 &&
-          known.failure_domain() != member.failure_domain() &&
-          !known.failure_domain().ends_with(kUnknownDomainSuffix)) {
-        known.set_failure_domain(known.name() + kUnknownDomainSuffix);
-        write_server(known);
-        track_server(id);
-      }
-      // The list may be from before the removal.
-      if (!known.is_removed() || member.rejoin_count() <= known.rejoin_count()) continue;
-    }
-    stored::Record record;
-    stored::Server& stored = *record.add_mutations()->mutable_put_server();
-    stored.set_server_id(id);
-    stored.set_name(member.name());
-    stored.set_address(member.address());
-    stored.set_failure_domain(member.failure_domain());
-    stored.set_first_boot_id(member.first_boot_id());
-    stored.set_rejoin_count(member.rejoin_count());
-    stored.set_first_incarnation(member.first_incarnation());
-    stored.set_inventory(stored::INVENTORY_AWAITED);
-    stored.set_incarnation(term_.allocate_id(record));
-    spdlog::info("data server {} was added after the backup, and has not reported", member.name());
-    term_.write_record(std::move(record));
-    track_server(id);
-  }
-  member_observer_();
-}
-
 pb::ServerList DataServers::encode_members() const {
   pb::ServerList list;
   list.set_cluster_id(term_.state.settings.cluster_id());
   for (const stored::Server& server : term_.state.servers) {
-    if (server.is_removed()) continue;
-    pb::ServerList::Member& member = *list.add_members();
-    member.set_name(server.name());
-    member.set_address(server.address());
-    member.set_failure_domain(server.failure_domain());
-    member.set_first_boot_id(server.first_boot_id());
-    member.set_rejoin_count(server.rejoin_count());
-    member.set_first_incarnation(server.first_incarnation());
+    if (!server.is_removed()) list.add_members()->set_name(server.name());
   }
   return list;
-}
-
-void DataServers::finish_inventory(ServerId id, const pb::ReportInventory::Request& last_page) {
-  stored::Server stored = term_.state.get_server(id);
-  for (const pb::ServerList::Member& member : last_page.servers().members()) {
-    if (member.name() == stored.name()) stored.set_first_incarnation(member.first_incarnation());
-  }
-  // A disk that was replaced between the backup and the restore may have had the only replicas.
-  const uint64_t incarnation = last_page.empty_disk_incarnation();
-  stored.set_empty_disk_incarnation(incarnation);
-  // A metadata server that stored no first_incarnation may have stored no first_boot_id either.
-  // The incarnation then dates the identity: a new one has a later incarnation, or 0.
-  const bool has_identity_from_before_backup = stored.first_incarnation() == 0 &&
-                                               incarnation != 0 &&
-                                               incarnation < term_.state.settings.first_lost_id();
-  const bool is_partial = last_page.is_partial() ||
-                          (stored.has_new_identity() && !has_identity_from_before_backup) ||
-                          (incarnation > stored.first_incarnation() &&
-                           incarnation >= term_.state.settings.first_lost_id() &&
-                           incarnation < get_restore_id_boundary(term_.state));
-  stored.clear_has_new_identity();
-  stored.set_inventory(is_partial ? stored::INVENTORY_PARTIAL : stored::INVENTORY_COMPLETE);
-  spdlog::info("data server {} has reported its replicas from before the restore", stored.name());
-  write_server(stored);
 }
 
 void DataServers::set_maintenance(ServerId id, Duration duration) {

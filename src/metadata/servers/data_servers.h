@@ -28,9 +28,6 @@ class DataServers {
 
   Result<ServerId> register_server(const rpc::ChannelPointer& channel,
                                    const pb::Register::Request& request);
-  // Journals the members of `list` that were added after the backup, and awaits their inventories.
-  void adopt_members(const pb::ServerList& list);
-  void finish_inventory(ServerId id, const pb::ReportInventory::Request& last_page);
   // Journals a maintenance period that starts now; a `duration` of 0 ends one.
   void set_maintenance(ServerId id, Duration duration);
   // Journals the removal of a drained server, and closes its channel.

@@ -6,7 +6,6 @@
 #include "metadata/layout/serialized_field.h"
 #include "metadata/placement/file_scan.h"
 #include "metadata/placement/replica_size_limit.h"
-#include "metadata/restore/inventory.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -356,9 +355,7 @@ Task<> UpdateStream::distribute_changes() {
     for (ServerId id = 1; id <= streams_.size(); ++id) {
       const RegisteredServer& server = servers_.get_server(id);
       Stream& stream = streams_[id - 1];
-      if (!stream.has_work() || !server.is_connected() ||
-          is_inventory_missing(term_.state.get_server(id)))
-        continue;
+      if (!stream.has_work() || !server.is_connected()) continue;
       ++update_count;
       if (std::exchange(stream.sending_channel, server.channel.get()) == server.channel.get()) {
         continue;
@@ -459,12 +456,7 @@ size_t UpdateStream::encode_file(ServerId server_id, FileId file_id, pb::FileUpd
     message.set_version(file->stripes[index].version);
     message.set_is_urgent(servers_.count_available_replicas(stripe) < file->mirror_count);
     for (const ReplicaPlacement& peer : stripe.replicas) {
-      if (&peer == replica) continue;
-      pb::ServerAddress& address = *message.add_peers() = servers_.encode_address(peer.server_id);
-      if (!is_inventory_missing(term_.state.get_server(peer.server_id))) continue;
-      // It must count as a source that is unreachable.
-      address.clear_address();
-      address.set_is_up(false);
+      if (&peer != replica) *message.add_peers() = servers_.encode_address(peer.server_id);
     }
     if (replica->state == pb::REPLICA_SYNCING && !file->writer_ids.empty()) {
       add_required_sources(term_.state, tracker_, *file, stripe, server_id, message);

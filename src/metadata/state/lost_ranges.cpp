@@ -18,11 +18,7 @@ void add_lost_range_change(stored::Record& record, const File& file, RangeSet ra
              decode_range(known.range()) == decode_range(write.range());
     });
   });
-  // A later inventory can withdraw the lost ranges of a restored file, unless they are reported.
-  const bool is_provisional =
-      file.is_restored && !ranges.is_empty() &&
-      ranges != RangeSet::decode_ranges(file.restorations.back().reported_ranges());
-  if (ranges == file.lost_ranges && writes.empty() && !is_provisional) return;
+  if (ranges == file.lost_ranges && writes.empty()) return;
   stored::SetLostRanges& change = *record.add_mutations()->mutable_set_lost_ranges();
   change.set_file_id(file.id);
   ranges.encode_ranges(*change.mutable_ranges());
@@ -46,19 +42,12 @@ Status RecordApplier::set_lost_ranges(const stored::SetLostRanges& change) {
   file->lost_writes.insert(file->lost_writes.end(), change.added_writes().begin(),
                            change.added_writes().end());
   replace_lost_ranges(*file, RangeSet::decode_ranges(change.ranges()));
-  if (file->is_restored) {
-    *file->restorations.back().mutable_reported_ranges() = change.ranges();
-    file->restorations.back().set_report_epoch(file->placement.epoch);
-  }
-  if (change.abort_id() != 0) queue_abort_record(*file, change.abort_id());
-  queue_loss_status(*file);
   return {};
 }
 
 Status RecordApplier::report_loss(const stored::LossReport& report) {
   ASSIGN_OR_RETURN(File * file, get_file(report.file_id()));
   record_loss_report(*file, report);
-  queue_loss_status(*file);
   return {};
 }
 

@@ -71,7 +71,6 @@ class RecordApplier {
   // state_files.cpp: sizes, stripe records and placements.
   Status create_file(FileId file_id, const stored::File& message);
   void delete_file(File& file);
-  // Raises the used_stripe_count of `record` to at least the present count.
   void append_record(File& file, uint32_t stripe_index, StripeRecord record);
   // Calls `change`, which may raise the stripe's version or alter the states of its replicas.
   void change_stripe(File& file, uint32_t stripe, absl::FunctionRef<void()> change);
@@ -90,31 +89,18 @@ class RecordApplier {
   void set_replica_merge(const stored::ReplicaMerge& merge);
   Status trim_records(const stored::TrimRecords& change);
 
-  // restoration.cpp: files after a restore from a backup.
-  // Call it before each change of the file's versions or size that a client causes.
-  void fork_file(File& file);
-  // Call it before a record that does not show the history to which it belongs.
-  void append_history_record(File& file, uint32_t stripe);
-  // Call these two before a commit record, so that no replica has the bytes without their
-  // permissions: the first once for the commit, and the second for each of its stripes.
-  void record_new_permissions(File& file);
-  void append_missing_permissions(File& file, uint32_t stripe);
-  void append_permissions(File& file, uint32_t stripe);
-  // Call it after a commit to only new stripes, so that one older stripe has the new count too.
-  void append_count_record(File& file, const stored::Commit& commit);
-  void adopt_permissions(File& file, const pb::LastPermissions& permissions);
-  Status adopt_replica(const stored::AdoptReplica& change);
-  Status count_replica(const stored::CountReplica& change);
-  Status mark_diverged(const stored::MarkDiverged& change);
-  void set_restored_view(File& file, uint64_t size, RangeSet lost_ranges, bool hides_lost_ranges,
-                         uint64_t hole_bytes);
+  // state_restore.cpp: restores from a backup.
+  void add_restore_fields(File& file, uint32_t stripe, StripeRecord& record);
+  Status adopt_replicas(const stored::AdoptReplicas& change);
+  Status put_lost_file(const pb::LostFile& lost_file);
+  void remove_lost_file(FileId file_id);
 
-  // loss_status.cpp: keeps the pb::LossStatus on the replicas current, for a restore.
-  [[nodiscard]] pb::LossStatus compute_loss_status(const File& file) const;
-  // Call it with each change of the file's size, lost ranges or unreported losses.
-  void queue_loss_status(const File& file);
-  // Call it after the last mutation, so that the records follow those of the change.
-  void append_loss_statuses();
+  // legacy_records.cpp: records of earlier releases.
+  // Call it before a record is appended to `stripe`.
+  void pad_legacy_stripe(FileId file_id, uint32_t index, Stripe& stripe);
+  // Returns false, and changes nothing, unless the stripe is padded.
+  bool trim_padded_stripe(File& file, uint32_t index, uint64_t version);
+  Status adopt_legacy_replica(const stored::LegacyAdoption& change);
 
   // lost_ranges.cpp: the mark of incomplete files.
   Status set_lost_ranges(const stored::SetLostRanges& change);
@@ -140,7 +126,6 @@ class RecordApplier {
   State& state_;
   const stored::Record& record_;
   Effects effects_;
-  std::vector<FileId> loss_status_file_ids_;
   // Inodes that lost a link or a layout. Deletion comes last, so that a rename can relink one.
   std::vector<FileId> deletion_candidates_;
 };

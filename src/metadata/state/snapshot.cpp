@@ -86,13 +86,9 @@ void encode_file(const File& file, absl::flat_hash_set<uint64_t>& ring_ids, stor
   encode_released_ranges(file.fenced, *message.mutable_fenced());
   message.set_fence_id(file.fence_id);
   message.set_hides_lost_ranges(file.hides_lost_ranges);
-  message.set_loss_status(file.loss_status);
-  message.set_has_new_permissions(file.has_new_permissions);
-  message.set_unlinked_restriction(file.unlinked_restriction);
-  message.set_path_checksum(file.path_checksum);
-  message.set_permissions_number(file.permissions_number);
-  message.set_is_restored(file.is_restored);
-  message.mutable_restorations()->Add(file.restorations.begin(), file.restorations.end());
+  message.set_has_stale_batches(file.has_stale_batches);
+  message.mutable_restore_numbers()->assign(file.restore_numbers.begin(),
+                                            file.restore_numbers.end());
   for (LayoutId layout_id : file.aborted_layout_ids) message.add_aborted_layout_ids(layout_id);
 }
 
@@ -200,6 +196,9 @@ void write_replica_merges(const State& state, SnapshotWriter& writer) {
 }
 
 void write_retentions(const State& state, SnapshotWriter& writer) {
+  for (const auto& [file_id, lost_file] : state.lost_files) {
+    *writer.add_mutation().mutable_put_lost_file() = lost_file;
+  }
   for (const FileId file_id : state.retained_file_ids) {
     stored::RetainFile& message = *writer.add_mutation().mutable_retain_file();
     message.set_file_id(file_id);
@@ -232,20 +231,25 @@ std::string serialize_snapshot(const State& state) {
   return writer.finish_snapshot();
 }
 
+Result<std::string_view> take_snapshot_record(std::string_view& bytes) {
+  uint32_t length = 0;
+  if (bytes.size() >= kLengthSize) {
+    io::CodedInputStream::ReadLittleEndian32FromArray(
+        reinterpret_cast<const uint8_t*>(bytes.data()), &length);
+  }
+  if (kLengthSize + length > bytes.size()) {
+    return make_error(ErrorCode::kCorrupt, "the snapshot ends within a record of {} bytes", length);
+  }
+  const std::string_view record = bytes.substr(kLengthSize, length);
+  bytes.remove_prefix(kLengthSize + length);
+  return record;
+}
+
 Status restore_snapshot(std::string_view bytes, State& state) {
   state = State();
   while (!bytes.empty()) {
-    uint32_t length = 0;
-    if (bytes.size() >= kLengthSize) {
-      io::CodedInputStream::ReadLittleEndian32FromArray(
-          reinterpret_cast<const uint8_t*>(bytes.data()), &length);
-    }
-    if (kLengthSize + length > bytes.size()) {
-      return make_error(ErrorCode::kCorrupt, "the snapshot ends within a record of {} bytes",
-                        length);
-    }
-    RETURN_IF_ERROR(apply_serialized_record(state, bytes.substr(kLengthSize, length)));
-    bytes.remove_prefix(kLengthSize + length);
+    ASSIGN_OR_RETURN(const std::string_view record, take_snapshot_record(bytes));
+    RETURN_IF_ERROR(apply_serialized_record(state, record));
   }
   return {};
 }

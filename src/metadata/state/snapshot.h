@@ -11,6 +11,8 @@ namespace leasefs::metadata {
 struct State;
 
 std::string serialize_snapshot(const State& state);
+// Removes the first record from `bytes`. That of a snapshot has its settings.
+Result<std::string_view> take_snapshot_record(std::string_view& bytes);
 // Replaces `state`. Empty `bytes` stand for the initial state. Fails with kCorrupt.
 Status restore_snapshot(std::string_view bytes, State& state);
 

@@ -31,8 +31,8 @@ std::vector<const Layout*> State::prefetch_layouts(
 
 bool State::is_drained(ServerId id) const {
   const stored::Server& server = get_server(id);
-  return server.is_draining() && server.inventory() != stored::INVENTORY_AWAITED &&
-         replicas.get_replicas(id).file_ids.is_empty() && list_written_files(id).empty();
+  return server.is_draining() && replicas.get_replicas(id).file_ids.is_empty() &&
+         list_written_files(id).empty();
 }
 
 std::vector<FileId> State::list_written_files(ServerId id) const {
@@ -70,11 +70,16 @@ Result<Effects> apply_record(State& state, const stored::Record& record) {
   return RecordApplier(state, record).apply_mutations();
 }
 
-Status apply_serialized_record(State& state, std::string_view bytes) {
+Result<stored::Record> parse_record(std::string_view bytes) {
   stored::Record record;
   if (!record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return make_error(ErrorCode::kCorrupt, "malformed record of {} bytes", bytes.size());
   }
+  return record;
+}
+
+Status apply_serialized_record(State& state, std::string_view bytes) {
+  ASSIGN_OR_RETURN(const stored::Record record, parse_record(bytes));
   RETURN_IF_ERROR(apply_record(state, record));
   return {};
 }
@@ -147,7 +152,6 @@ Result<Effects> RecordApplier::apply_mutations() && {
     RETURN_IF_ERROR(apply_mutation(mutation));
   }
   for (FileId file_id : deletion_candidates_) RETURN_IF_ERROR(delete_inode_if_unused(file_id));
-  append_loss_statuses();
   return std::move(effects_);
 }
 
@@ -210,12 +214,20 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
       return {};
     case Kind::kTrimRecords:
       return trim_records(mutation.trim_records());
-    case Kind::kAdoptReplica:
-      return adopt_replica(mutation.adopt_replica());
-    case Kind::kCountReplica:
-      return count_replica(mutation.count_replica());
-    case Kind::kMarkDiverged:
-      return mark_diverged(mutation.mark_diverged());
+    case Kind::kAdoptReplicas:
+      return adopt_replicas(mutation.adopt_replicas());
+    case Kind::kPutLostFile:
+      return put_lost_file(mutation.put_lost_file());
+    case Kind::kRemoveLostFile:
+      remove_lost_file(mutation.remove_lost_file());
+      return {};
+    case Kind::kLegacyAdoptReplica:
+      return adopt_legacy_replica(mutation.legacy_adopt_replica());
+    case Kind::kLegacyMarkDiverged:
+      state_.legacy.adopted_file_ids.insert(mutation.legacy_mark_diverged().file_id());
+      return {};
+    case Kind::kLegacyCountReplica:
+      return {};
     case Kind::kAddFence:
       return add_fence(mutation.add_fence());
     case Kind::kRemoveFences:
@@ -253,11 +265,7 @@ Status RecordApplier::put_server(const stored::Server& server) {
     return make_error(ErrorCode::kCorrupt, "server id {} is not consecutive", server.server_id());
   }
   state_.servers[server.server_id() - 1] = server;
-  if (server.inventory() == stored::INVENTORY_COMPLETE) {
-    state_.unreported_server_ids.erase(server.server_id());
-  } else {
-    state_.unreported_server_ids.insert(server.server_id());
-  }
+  state_.legacy.has_awaited_server |= server.legacy_inventory() == 1;
   state_.replicas.set_failure_domain(server.server_id(), server.failure_domain());
   return {};
 }

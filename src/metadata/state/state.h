@@ -14,6 +14,7 @@
 #include "common/cluster_clock.h"
 #include "metadata/state/allocation.h"
 #include "metadata/state/id_map.h"
+#include "metadata/state/legacy_records.h"
 #include "metadata/state/lock_table.h"
 #include "metadata/state/replica_index.h"
 #include "metadata/state/state.pb.h"
@@ -110,12 +111,7 @@ struct File {
   // Layouts with an IOMODE_WRITE segment, ordered by the end of their last one.
   absl::btree_set<std::pair<uint64_t, LayoutId>> shared_writers;
   absl::btree_set<ExclusiveSegment> exclusive_segments;
-  absl::btree_set<LayoutId> aborted_layout_ids;   // Removed, but without an abort record yet.
-  pb::LossStatus loss_status = pb::LOSS_UNKNOWN;  // Of the last abort record.
-  bool has_new_permissions = false;  // The mode or owner has changed since the last commit.
-  uint8_t unlinked_restriction = 0;  // The PathRestriction at the last removal of its only name.
-  uint32_t path_checksum = 0;        // compute_path_checksum() at the last commit, or the creation.
-  uint64_t permissions_number = 0;   // See pb::LastPermissions.
+  absl::btree_set<LayoutId> aborted_layout_ids;  // Removed, but without an abort record yet.
   LayoutId only_writer_id = 0;
   uint32_t open_transaction_count = 0;
   uint32_t silent_writer_count = 0;  // Of the layouts with `may_write` of silent clients.
@@ -127,14 +123,20 @@ struct File {
   std::vector<pb::LostWrite> lost_writes;                 // As in pb::FileView.
   std::vector<stored::UnreportedLoss> unreported_losses;  // The oldest first.
   uint64_t announced_end = 0;                             // See stored::AnnouncedEnd.
-  // From a backup, and not forked since: data servers may hold a later state of it.
-  bool is_restored = false;
-  std::vector<stored::Restoration> restorations;  // The oldest first.
+  // Replicas have uncommitted batches from before a restore. Their abort record waits for the
+  // file's next record, so that a later backup still matches the replicas until then.
+  bool has_stale_batches = false;
+  // By stripe, the StripeRecord::restore_number of its last record. Empty if all are 0.
+  std::vector<uint8_t> restore_numbers;
 
   ReleasedRanges released;  // Since the last fence.
   ClusterTime released_expiry = 0;
   ReleasedRanges fenced;  // Free for conflicting grants once `fence_id` is complete.
   uint64_t fence_id = 0;
+
+  [[nodiscard]] uint32_t get_restore_number(uint32_t stripe) const {
+    return stripe < restore_numbers.size() ? restore_numbers[stripe] : 0;
+  }
 };
 
 struct Layout {
@@ -200,7 +202,6 @@ struct State {
   // The source of file, client, layout and fence ids, and of incarnations.
   uint64_t next_id = kRootId + 1;
   std::vector<stored::Server> servers;
-  absl::btree_set<ServerId> unreported_server_ids;  // Those without INVENTORY_COMPLETE.
   IdMap<Inode> inodes;
   absl::btree_map<FileLink, uint32_t> file_links;  // The number of such names.
   // An estimate of the snapshot bytes of all inodes, entries and extended attributes.
@@ -223,6 +224,8 @@ struct State {
   std::deque<stored::Fence> fences;  // In ascending order of fence_id.
   UsageTable usage;
   TrashTable trash;
+  absl::btree_map<FileId, pb::LostFile> lost_files;
+  LegacyReplay legacy;
   KeyPolicies key_policies;
   // The replies to the latest requests of commands, by send_time and request checksum.
   std::map<std::pair<ClusterTime, uint32_t>, stored::CommandReply> command_replies;
@@ -267,6 +270,7 @@ struct Effects {
 
 // Fails with kCorrupt if `record` does not fit the state, which is then partly changed.
 Result<Effects> apply_record(State& state, const stored::Record& record);
+Result<stored::Record> parse_record(std::string_view bytes);
 Status apply_serialized_record(State& state, std::string_view bytes);
 
 // True if `client` has a layout of `file`; with `needs_data_access`, one that may read or write.

@@ -1,7 +1,6 @@
 // The mutations of file sizes, stripe records and placements.
 #include <algorithm>
 
-#include "metadata/restore/restoration.h"
 #include "metadata/state/record_applier.h"
 #include "metadata/state/unreported_losses.h"
 
@@ -71,18 +70,12 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
             .lost_transaction_count = message.lost_transaction_count(),
             .truncate_time = message.truncate_time(),
             .hides_lost_ranges = message.hides_lost_ranges(),
-            .is_restored = message.is_restored(),
-            .restorations = {message.restorations().begin(), message.restorations().end()},
+            .has_stale_batches = message.has_stale_batches(),
+            .restore_numbers = {message.restore_numbers().begin(), message.restore_numbers().end()},
             .released = decode_released_ranges(message.released()),
             .released_expiry = message.released_expiry(),
             .fenced = decode_released_ranges(message.fenced()),
             .fence_id = message.fence_id()};
-  file.loss_status = message.loss_status();
-  // Up to format version 3, changes of the permissions were not tracked.
-  file.has_new_permissions = message.has_new_permissions() || record_.format_version() <= 3;
-  file.unlinked_restriction = static_cast<uint8_t>(message.unlinked_restriction());
-  file.path_checksum = message.path_checksum();
-  file.permissions_number = message.permissions_number();
   file.announced_end = message.announced_end();
   file.allocation = {message.hole_bytes(), message.saved_bytes()};
   ASSIGN_OR_RETURN(file.placement, decode_checked_placement(message.placement()));
@@ -93,14 +86,6 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
   file.unreported_losses.assign(message.unreported_losses().begin(),
                                 message.unreported_losses().end());
   replace_lost_ranges(file, RangeSet::decode_ranges(message.view().lost_ranges()));
-  if (file.is_restored && file.restorations.empty()) {
-    // Format version 2 has only the flag.
-    file.is_restored = false;
-    file.allocation.hole_bytes = 0;
-    // Layouts below next_id may follow that restore too, and commit later.
-    const uint64_t first_id = get_restore_id_boundary(state_);
-    start_restoration(file, first_id, first_id, /*epoch_gap=*/0);
-  }
   add_stripes(file);
   state_.file_ids_with_records.set_membership(file_id, has_records(file));
   state_.file_ids_with_aborts.set_membership(file_id, !file.aborted_layout_ids.empty());
@@ -146,18 +131,16 @@ void RecordApplier::change_stripe(File& file, uint32_t stripe, absl::FunctionRef
 }
 
 void RecordApplier::append_record(File& file, uint32_t stripe_index, StripeRecord record) {
-  fork_file(file);
   if (file.stripes[stripe_index].version == 0) {
     change_stripe(file, stripe_index, [&] { file.stripes.edit_element(stripe_index).version = 1; });
   } else {
     ++file.stripes.edit_element(stripe_index).version;
   }
-  std::vector<StripeRecord>& records = file.stripes.edit_element(stripe_index).records;
-  if (records.empty()) state_.file_ids_with_records.set_membership(file.id, true);
-  const auto used_stripe_count = static_cast<uint32_t>(file.stripes.get_entries().size());
-  record.used_stripe_count =
-      record_.format_version() > 4 ? std::max(record.used_stripe_count, used_stripe_count) : 0;
-  records.push_back(record);
+  Stripe& stripe = file.stripes.edit_element(stripe_index);
+  if (stripe.records.empty()) state_.file_ids_with_records.set_membership(file.id, true);
+  pad_legacy_stripe(file.id, stripe_index, stripe);
+  add_restore_fields(file, stripe_index, record);
+  stripe.records.push_back(record);
 }
 
 Result<Placement> RecordApplier::decode_checked_placement(const pb::Placement& message) const {
@@ -179,25 +162,13 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
   }
   File& file = get_layout_file(*layout);
   Inode& inode = state_.inodes.at(file.id);
-  int new_stripe_count = 0;
-  for (const uint32_t stripe : commit.stripes()) {
-    RETURN_IF_ERROR(check_stripe(file, stripe));
-    if (file.stripes[stripe].version == 0) ++new_stripe_count;
-  }
-  const auto used_stripe_count =
-      static_cast<uint32_t>(file.stripes.get_entries().size() + new_stripe_count);
-  if (!commit.stripes().empty()) record_new_permissions(file);
+  for (const uint32_t stripe : commit.stripes()) RETURN_IF_ERROR(check_stripe(file, stripe));
   for (int index = 0; index < commit.stripes_size(); ++index) {
-    append_missing_permissions(file, commit.stripes(index));
     append_record(file, commit.stripes(index),
                   {.kind = pb::RECORD_COMMIT,
                    .batch_count = commit.batch_counts(index),
                    .first_operand = layout->id,
-                   .second_operand = commit.transaction(),
-                   .used_stripe_count = used_stripe_count});
-  }
-  if (new_stripe_count > 0 && new_stripe_count == commit.stripes_size()) {
-    append_count_record(file, commit);
+                   .second_operand = commit.transaction()});
   }
   layout->last_transaction = commit.transaction();
   const UsageUpdate update(state_, file.id);
@@ -210,7 +181,6 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
   const uint64_t previous_size = file.size;
   state_.replicas.resize_file(file, size, allocation);
   record_rewrite(file, commit, previous_size);
-  queue_loss_status(file);
   ++file.change_count;
   effects_.files_with_new_records.push_back(file.id);
 
@@ -233,22 +203,15 @@ void RecordApplier::queue_abort_record(File& file, LayoutId layout_id) {
 // One record covers each run of aborted layouts that no remaining layout of the file interrupts.
 Status RecordApplier::flush_aborts(FileId file_id) {
   ASSIGN_OR_RETURN(File * file, get_file(file_id));
-  fork_file(*file);
   const absl::btree_set<LayoutId> aborted_ids = std::exchange(file->aborted_layout_ids, {});
   state_.file_ids_with_aborts.set_membership(file_id, false);
-  if (!aborted_ids.empty()) file->loss_status = compute_loss_status(*file);
   for (auto first = aborted_ids.begin(); first != aborted_ids.end();) {
     const auto survivor = file->layout_ids.upper_bound(*first);
     const auto end =
         survivor == file->layout_ids.end() ? aborted_ids.end() : aborted_ids.lower_bound(*survivor);
-    const StripeRecord record{.kind = pb::RECORD_ABORT,
-                              .batch_count = static_cast<uint32_t>(file->loss_status),
-                              .first_operand = *first,
-                              .second_operand = *std::prev(end),
-                              .used_stripe_count = static_cast<uint32_t>(file->stripes.size())};
+    const StripeRecord record{
+        .kind = pb::RECORD_ABORT, .first_operand = *first, .second_operand = *std::prev(end)};
     for (uint32_t stripe = 0; stripe < file->stripes.size(); ++stripe) {
-      file->has_new_permissions |=
-          file->permissions_number > 0 && file->stripes[stripe].version == 0;
       append_record(*file, stripe, record);
     }
     first = end;
@@ -261,37 +224,20 @@ Status RecordApplier::flush_aborts(FileId file_id) {
 Status RecordApplier::set_size(const stored::SetSize& change) {
   ASSIGN_OR_RETURN(File * file, get_file(change.file_id()));
   const UsageUpdate update(state_, file->id);
-  const bool is_truncate = change.is_truncate() || change.size() < file->size;
-  // Up to format version 2, the size of a replica was adopted in this way.
-  if (is_truncate || record_.format_version() > 2) fork_file(*file);
-  if (is_truncate) record_truncate(*file, change.size());
-  const bool is_shrinking = change.size() < file->size;
-  // The record of a growth has epoch 0 and changes no byte. It keeps the size for a restore.
-  if (is_shrinking || (change.size() > file->size && record_.format_version() > 2)) {
-    const uint64_t epoch = is_shrinking ? ++file->placement.epoch : 0;
-    const uint32_t batch_count = is_shrinking
-                                     ? static_cast<uint32_t>(file->stripes.get_entries().size())
-                                     : get_generation(file->placement.epoch);
+  if (change.size() < file->size) {
+    const uint64_t epoch = ++file->placement.epoch;
     for (const auto& entry : file->stripes.get_entries()) {
-      if (!is_shrinking) append_history_record(*file, entry.index);
-      append_record(*file, entry.index,
-                    {.kind = pb::RECORD_TRUNCATE,
-                     .batch_count = batch_count,
-                     .first_operand = change.size(),
-                     .second_operand = epoch});
+      append_record(
+          *file, entry.index,
+          {.kind = pb::RECORD_TRUNCATE, .first_operand = change.size(), .second_operand = epoch});
     }
     effects_.files_with_new_records.push_back(file->id);
-    if (is_shrinking) effects_.new_epochs.push_back({file->id, /*affects_readers=*/true});
+    effects_.new_epochs.push_back({file->id, /*affects_readers=*/true});
   }
-  queue_loss_status(*file);  // It reads what the next two lines reset.
   if (change.size() == 0) file->lost_transaction_count = 0;
   truncate_lost_ranges(*file, change);
   Allocation allocation = file->allocation;
   allocation.record_change(file->size, change.size());
-  if (file->is_restored) {
-    allocation.hole_bytes = 0;
-    file->restorations.back().set_size(change.size());
-  }
   state_.replicas.resize_file(*file, change.size(), allocation);
   ++file->change_count;
   return {};
@@ -362,7 +308,7 @@ Status RecordApplier::trim_records(const stored::TrimRecords& change) {
     const uint32_t stripe_index = change.stripes(index);
     RETURN_IF_ERROR(check_stripe(*file, stripe_index));
     const uint64_t version = change.versions(index);
-    if (version == 0) continue;
+    if (version == 0 || trim_padded_stripe(*file, stripe_index, version)) continue;
     if (version > file->stripes[stripe_index].version) {
       change_stripe(*file, stripe_index,
                     [&] { file->stripes.edit_element(stripe_index).version = version; });

@@ -1,5 +1,4 @@
 // The mutations of inodes and directory entries.
-#include "metadata/restore/path_restriction.h"
 #include "metadata/state/record_applier.h"
 #include "protocol/acl.h"
 
@@ -81,14 +80,6 @@ Status RecordApplier::set_attributes(const stored::Attributes& attributes) {
     return make_error(ErrorCode::kCorrupt, "the type of inode {} changes", attributes.file_id());
   }
   const UsageUpdate update(state_, attributes.file_id());
-  if (File* file = find_value(state_.files, attributes.file_id());
-      file != nullptr && record_.format_version() > 3) {
-    file->has_new_permissions |=
-        ((attributes.mode() ^ inode->attributes.mode()) & ACCESSPERMS) != 0 ||
-        attributes.user_id() != inode->attributes.user_id() ||
-        attributes.group_id() != inode->attributes.group_id();
-  }
-  state_.namespace_bytes += count_acl_bytes(attributes) - count_acl_bytes(inode->attributes);
   inode->attributes = attributes;
   update_change_time(*inode);
   return {};
@@ -128,10 +119,6 @@ Status RecordApplier::remove_entry(const stored::Entry& entry) {
                       entry.directory_id());
   }
   ASSIGN_OR_RETURN(Inode * inode, get_inode(removed.mapped()));
-  File* file = find_value(state_.files, inode->get_id());
-  if (file != nullptr && inode->link_count == 1 && record_.format_version() > 4) {
-    file->unlinked_restriction = static_cast<uint8_t>(compute_path_restriction(state_, *file));
-  }
   const UsageUpdate update(state_, inode->get_id());
   if (--inode->link_count == 0 || inode->is_directory()) {
     charge_unlinked_file(inode->get_id(), state_.usage.find_quota_directory(entry.directory_id()));
@@ -145,12 +132,6 @@ Status RecordApplier::remove_entry(const stored::Entry& entry) {
              --state_.file_links[link] == 0) {
     state_.file_links.erase(link);
     toggle_link(state_, link);
-  }
-  // The path checksum must not hide a move that is reversed after a backup.
-  if (file != nullptr) {
-    file->has_new_permissions |= file->path_checksum != 0 || file->unlinked_restriction != 0;
-  } else if (inode->is_directory() && record_.format_version() > 4) {
-    inode->attributes.set_search_change_count(inode->attributes.search_change_count() + 1);
   }
   state_.namespace_bytes -= estimate_name_bytes(entry.name());
   update_change_time(*inode);
@@ -194,7 +175,10 @@ Status RecordApplier::retain_file(const stored::RetainFile& change) {
 
 Status RecordApplier::delete_inode_if_unused(FileId file_id) {
   const Inode* inode = state_.find_inode(file_id);
-  if (inode == nullptr || state_.retained_file_ids.contains(file_id)) return {};
+  if (inode == nullptr || state_.retained_file_ids.contains(file_id) ||
+      state_.lost_files.contains(file_id)) {
+    return {};
+  }
   if (inode->is_directory() ? inode->parent_id != 0 : inode->link_count != 0) return {};
   if (!inode->entries.empty()) {
     return make_error(ErrorCode::kCorrupt, "removed directory {} is not empty", file_id);

@@ -11,8 +11,7 @@ namespace leasefs::metadata {
 struct File;
 struct State;
 
-// What the replicas of a stripe can hold that a new replica would need. What they held before a
-// restore is not part of it: no replica is removed or replaced until an inventory has reported it.
+// What the replicas of a stripe can hold that a new replica would need.
 enum class StripeContent : uint8_t {
   kNothing,
   kRecords,      // Only records without batches, all of which the metadata server still has.

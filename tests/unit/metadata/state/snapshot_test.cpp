@@ -5,7 +5,6 @@
 #include <gtest/gtest.h>
 
 #include "metadata/restore/backup.h"
-#include "metadata/restore/restoration.h"
 #include "metadata/state/state.h"
 
 namespace leasefs::metadata {
@@ -141,10 +140,20 @@ TEST(SnapshotTest, RefusesOtherVersionsAndRecordsThatDoNotFit) {
   }
 }
 
+Result<std::string> prepare_restore(const std::string& snapshot,
+                                    std::span<const std::string> records, uint32_t number = 1) {
+  journal::Backup backup;
+  backup.set_state(snapshot);
+  backup.mutable_records()->Add(records.begin(), records.end());
+  pb::RestoreIdentity restore;
+  restore.set_number(number);
+  return prepare_restored_state(backup, restore);
+}
+
 TEST(SnapshotTest, RestoredBackupDropsClientsAndSkipsUsedNumbers) {
   const std::string records[] = {serialize_record(kRecordText)};
   State state;
-  ASSERT_TRUE(restore_snapshot(prepare_restored_state("", records, {}).value(), state));
+  ASSERT_TRUE(restore_snapshot(prepare_restore("", records).value(), state));
   EXPECT_TRUE(state.clients.empty() && state.layouts.empty() && state.locks.empty());
   EXPECT_EQ(state.settings.cluster_id(), 5);
   EXPECT_EQ(state.files.at(5).size, 50);
@@ -165,7 +174,7 @@ TEST(SnapshotTest, RestoreRestartsTheTrashRetentionInClusterTime) {
         }
       )pb")};
   State state;
-  ASSERT_TRUE(restore_snapshot(prepare_restored_state("", records, {}).value(), state));
+  ASSERT_TRUE(restore_snapshot(prepare_restore("", records).value(), state));
   EXPECT_EQ(
       Duration(state.trash.find_entry(25)->expiry_cluster_time() - state.settings.time_ceiling()),
       kMinRestoredRetention);
@@ -184,7 +193,7 @@ TEST(SnapshotTest, SnapshotsAndBackupsKeepTheIncompleteMark) {
                                    }
                                  )pb")};
   State state;
-  ASSERT_TRUE(restore_snapshot(prepare_restored_state("", records, {}).value(), state));
+  ASSERT_TRUE(restore_snapshot(prepare_restore("", records).value(), state));
   EXPECT_EQ(state.files.at(5).lost_ranges.format_ranges(), "4-8");
   EXPECT_EQ(state.files.at(5).truncate_time, 800);
   EXPECT_THAT(state.incomplete_file_ids, testing::ElementsAre(5));
@@ -197,124 +206,44 @@ TEST(SnapshotTest, SnapshotsAndBackupsKeepTheIncompleteMark) {
   EXPECT_TRUE(state.incomplete_file_ids.empty());
 }
 
-TEST(SnapshotTest, SizeThatFormatVersion2HasAdoptedSurvivesTheNextInventory) {
-  const std::string records[] = {
-      serialize_record(kRecordText), serialize_record(R"pb(
-        format_version: 2
-        next_id: 30
-        mutations {
-          create_inode {
-            attributes { file_id: 25 mode: 0x81a4 }
-            file {
-              mirror_count: 1
-              is_restored: true
-              view { size: 10 }
-              placement {
-                epoch: 1
-                stripe_unit: 64
-                replica_counts: [ 1, 1 ]
-                server_ids: [ 1, 1 ]
-              }
-            }
-          }
-        }
-        mutations { add_entry { directory_id: 1 name: "restored" file_id: 25 } }
-        mutations { set_size { file_id: 25 size: 128 } }
-      )pb")};
+TEST(SnapshotTest, StripeRecordsOfFormatVersion5FollowAPaddingUntilTheyAreTrimmed) {
   State state;
-  ASSERT_TRUE(restore_snapshot(prepare_restored_state("", records, {}).value(), state));
-  ASSERT_TRUE(apply_serialized_record(state, serialize_record(R"pb(
-                                        format_version: 3
-                                        mutations {
-                                          adopt_replica {
-                                            file_id: 25
-                                            server_id: 1
-                                            newer { version: 1 end_offset: 64 }
-                                          }
-                                        }
-                                      )pb")));
-  EXPECT_EQ(state.files.at(25).size, 128);
-}
-
-// The file is set-user-ID and incomplete in the backup. Its replica is ahead, and has a truncate
-// record of an earlier release, which does not store the size.
-TEST(SnapshotTest, AdoptedReplicaClearsSetIdBitsAndKeepsLostRanges) {
-  const std::string records[] = {
-      serialize_record(kRecordText), serialize_record(R"pb(
-        format_version: 2
-        next_id: 30
-        mutations {
-          create_inode {
-            attributes { file_id: 25 mode: 0x89ed }
-            file {
-              mirror_count: 1
-              view {
-                size: 60
-                lost_ranges { offset: 4 end: 50 }
-              }
-              placement { epoch: 1 stripe_unit: 64 replica_counts: 1 server_ids: 1 }
-            }
-          }
-        }
-        mutations { add_entry { directory_id: 1 name: "program" file_id: 25 } }
-      )pb")};
-  State state;
-  ASSERT_TRUE(restore_snapshot(prepare_restored_state("", records, {}).value(), state));
-  ASSERT_TRUE(apply_serialized_record(state, serialize_record(R"pb(
-                                        format_version: 3
-                                        mutations {
-                                          adopt_replica {
-                                            file_id: 25
-                                            server_id: 1
-                                            newer {
-                                              version: 2
-                                              end_offset: 40
-                                              truncate { epoch: 2 }
-                                            }
-                                          }
-                                        }
-                                      )pb")));
-  EXPECT_EQ(state.inodes.at(25).attributes.mode(), S_IFREG | 0755);
-  EXPECT_EQ(state.files.at(25).lost_ranges.format_ranges(), "4-40");
-}
-
-TEST(SnapshotTest, ReplicaOfAnEarlierReleaseShowsThatItsGrowthFollowsTheRestore) {
-  const std::string records[] = {serialize_record(kRecordText)};
-  State state;
-  ASSERT_TRUE(restore_snapshot(prepare_restored_state("", records, {}).value(), state));
-  const File& file = state.files.at(5);
-  // Data servers of earlier releases keep the layout ids of commits, but nothing of a growth.
-  const auto make_entry = [&] {
-    pb::InventoryEntry entry;
-    for (const StripeRecord& record : file.stripes[0].records) {
-      if (record.kind == pb::RECORD_COMMIT)
-        entry.set_last_committed_layout_id(record.first_operand);
-    }
-    return entry;
+  const auto apply = [&](const std::string& mutation) {
+    ASSERT_TRUE(apply_serialized_record(
+        state, serialize_record("format_version: 5 mutations { " + mutation + " }")));
   };
-  EXPECT_NE(find_missed_restoration(file, make_entry()), nullptr);
-  ASSERT_TRUE(apply_serialized_record(state, serialize_record(R"pb(
-                                        format_version: 3
-                                        mutations { set_size { file_id: 5 size: 500 } }
-                                      )pb")));
-  EXPECT_EQ(find_missed_restoration(file, make_entry()), nullptr);
+  ASSERT_TRUE(apply_serialized_record(state, serialize_record(kRecordText)));
+  const File& file = state.files.at(5);
+  apply("trim_records { file_id: 5 stripes: 0 versions: 10 }");
+  apply("set_size { file_id: 5 size: 20 }");
+  apply("set_size { file_id: 5 size: 10 }");
+  apply("trim_records { file_id: 5 stripes: 0 versions: 11 }");
+  EXPECT_EQ(file.stripes[0].get_trimmed_version(), 10);
+  EXPECT_EQ(file.stripes[0].version, 12 + kPaddingRecordCount);
+  EXPECT_EQ(std::ranges::count_if(file.stripes[0].records, is_padding), kPaddingRecordCount);
+  EXPECT_EQ(file.stripes[0].records.back().first_operand, 10);
+  apply("trim_records { file_id: 5 stripes: 0 versions: 15 }");
+  EXPECT_EQ(file.stripes[0].version, 15);
+  EXPECT_TRUE(file.stripes[0].records.empty());
+  EXPECT_TRUE(state.legacy.check_exact());
+  apply("legacy_adopt_replica { file_id: 5 server_id: 1 newer: '' }");
+  EXPECT_TRUE(has_error(state.legacy.check_exact(), ErrorCode::kNotSupported));
 }
 
 TEST(SnapshotTest, HigherRestoreNumberSkipsTheValuesOfAnEarlierRestore) {
   const std::string records[] = {serialize_record(kRecordText)};
   std::array<State, 2> states;
-  pb::RestoreIdentity restore;
+  uint32_t number = 0;
   for (State& state : states) {
-    restore.set_number(restore.number() + 1);
-    ASSERT_TRUE(restore_snapshot(prepare_restored_state("", records, restore).value(), state));
-    EXPECT_TRUE(state.files.at(5).is_restored);
+    ASSERT_TRUE(restore_snapshot(prepare_restore("", records, ++number).value(), state));
+    EXPECT_TRUE(state.settings.has_pending_restore());
   }
   EXPECT_EQ(states[1].next_id - states[0].next_id, uint64_t{1} << 40);
   EXPECT_EQ(states[1].files.at(5).placement.epoch - states[0].files.at(5).placement.epoch,
             uint64_t{1} << 32);
   EXPECT_GT(Duration(states[1].settings.time_ceiling() - states[0].settings.time_ceiling()),
             24h * 365);
-  EXPECT_TRUE(has_error(prepare_restored_state(serialize_snapshot(states[1]), {}, restore),
+  EXPECT_TRUE(has_error(prepare_restore(serialize_snapshot(states[1]), {}, number),
                         ErrorCode::kInvalidArgument));
 }
 

@@ -1,0 +1,306 @@
+#include "metadata/restore/file_matching.h"
+
+#include "metadata/state/lost_ranges.h"
+#include "protocol/striping_inference.h"
+
+namespace leasefs::metadata {
+namespace {
+
+constexpr uint32_t kLostFileMode = S_IFREG | S_IRUSR | S_IWUSR;
+
+// Returns the number of the last restore before the replica's last record. Records before metadata
+// format 6, and those of a file that was created after that restore, show it only in their ids.
+uint64_t get_history_number(const pb::InventoryEntry& entry) {
+  return std::max<uint64_t>(entry.restore_number(), entry.last_layout_id() / kRestoreIdGap);
+}
+
+std::pair<uint64_t, uint64_t> get_replica_rank(const ReportedReplica* replica) {
+  return {get_history_number(replica->entry), replica->entry.version()};
+}
+
+bool has_committed_batches(const pb::InventoryEntry& entry, const StripeRecord& record) {
+  if (record.kind != pb::RECORD_COMMIT || record.batch_count == 0) return true;
+  const auto get_key = [](const pb::UncommittedTransaction& stored) {
+    return std::pair(stored.layout_id(), stored.transaction());
+  };
+  const std::pair key(record.first_operand, record.second_operand);
+  const auto found = std::ranges::lower_bound(entry.uncommitted(), key, {}, get_key);
+  return found != entry.uncommitted().end() && get_key(*found) == key &&
+         found->batch_count() >= record.batch_count;
+}
+
+// Returns true if `stripe` has changed. Of two copies on one server, the better one counts.
+bool place_replicas(StripePlacement& stripe, const std::map<ServerId, pb::ReplicaState>& states) {
+  const auto is_reported = [&](const ReplicaPlacement& replica) {
+    const pb::ReplicaState* state = find_value(states, replica.server_id);
+    return state != nullptr && *state == replica.state;
+  };
+  if (stripe.replicas.size() == states.size() &&
+      std::ranges::all_of(stripe.replicas, is_reported)) {
+    return false;
+  }
+  stripe.replicas.clear();
+  for (const auto& [server_id, state] : states) stripe.replicas.push_back({server_id, state});
+  std::ranges::sort(stripe.replicas, {}, [](const ReplicaPlacement& replica) {
+    return std::pair(replica.state, replica.server_id);
+  });
+  return true;
+}
+
+// The file may have bytes that were written under any later owner, mode or ACL.
+void add_lost_file(stored::Record& record, const Inode& inode, pb::LostFile::Cause cause) {
+  pb::LostFile& lost_file = *record.add_mutations()->mutable_put_lost_file();
+  lost_file.set_file_id(inode.get_id());
+  lost_file.set_cause(cause);
+  lost_file.set_mode(inode.attributes.mode());
+  lost_file.set_user_id(inode.attributes.user_id());
+  lost_file.set_group_id(inode.attributes.group_id());
+  stored::Attributes& attributes = *record.add_mutations()->mutable_set_attributes();
+  attributes.set_file_id(inode.get_id());
+  attributes.set_mode(kLostFileMode);
+  attributes.set_access_time_ns(inode.attributes.access_time_ns());
+  attributes.set_modify_time_ns(inode.attributes.modify_time_ns());
+  for (const auto& [name, value] : inode.extended_attributes) {
+    if (name.starts_with("user.")) continue;
+    stored::ExtendedAttribute& removal = *record.add_mutations()->mutable_set_extended_attribute();
+    removal.set_file_id(inode.get_id());
+    removal.set_name(name);
+  }
+}
+
+void add_unknown_file(stored::Record& record, const File& file, pb::LostFile::Cause cause,
+                      int64_t wall_time_ns) {
+  stored::CreateInode& creation = *record.add_mutations()->mutable_create_inode();
+  creation.mutable_attributes()->set_file_id(file.id);
+  creation.mutable_attributes()->set_mode(kLostFileMode);
+  creation.mutable_attributes()->set_access_time_ns(wall_time_ns);
+  creation.mutable_attributes()->set_modify_time_ns(wall_time_ns);
+  creation.mutable_attributes()->set_change_time_ns(wall_time_ns);
+  creation.mutable_file()->set_mirror_count(file.mirror_count);
+  *creation.mutable_file()->mutable_placement() = encode_placement(file.placement);
+  pb::LostFile& lost_file = *record.add_mutations()->mutable_put_lost_file();
+  lost_file.set_file_id(file.id);
+  lost_file.set_cause(cause);
+}
+
+}  // namespace
+
+// The result of compare_stripe() for all stripes of a file.
+struct FileMatcher::Comparison {
+  Placement placement;
+  stored::AdoptReplicas adoption;
+  std::vector<const ReportedReplica*> diverged_replicas;
+  bool has_new_placement = false;
+  bool is_changed = false;
+  bool lacks_data = false;
+  // Of the best replica of each stripe.
+  uint64_t end_offset = 0;
+  uint64_t visible_bytes = 0;
+  std::pair<uint64_t, uint64_t> last_truncate;  // Its epoch and size.
+};
+
+FileMatcher::FileMatcher(const Term& term)
+    : term_(term),
+      first_lost_id_(term.state.settings.pending_restore().first_lost_id()),
+      epoch_gap_(term.state.settings.pending_restore().epoch_gap()),
+      candidate_units_{term.options.stripe_unit} {
+  const stored::PendingRestore& pending = term.state.settings.pending_restore();
+  open_file_ids_.insert(pending.open_file_ids().begin(), pending.open_file_ids().end());
+  unverifiable_file_ids_.insert(pending.unverifiable_file_ids().begin(),
+                                pending.unverifiable_file_ids().end());
+  for (uint32_t unit = kMaxStripeUnit; unit >= kMinStripeUnit; unit /= 2) {
+    candidate_units_.push_back(unit);
+  }
+}
+
+// False if the replica has a record whose layout, transaction or epoch follows the backup.
+bool FileMatcher::is_from_backup(const File& file, const pb::InventoryEntry& entry) const {
+  return entry.last_layout_id() < first_lost_id_ && !entry.has_later_record() &&
+         entry.truncate_epoch() + epoch_gap_ <= file.placement.epoch &&
+         entry.restore_number() <= file.get_restore_number(entry.stripe());
+}
+
+// True if the replica has the content of the backup's stripe, or gets it from the pending records.
+bool FileMatcher::is_matching(const File& file, const pb::InventoryEntry& entry) const {
+  const Stripe& stripe = file.stripes[entry.stripe()];
+  if (!is_from_backup(file, entry) || entry.version() < stripe.get_trimmed_version() ||
+      unverifiable_file_ids_.contains(file.id)) {
+    return false;
+  }
+  // Unless a writer of the backup can have committed unnoticed, later records change no byte.
+  const bool is_closed = !open_file_ids_.contains(file.id);
+  if (entry.version() > stripe.version) return is_closed && first_lost_id_ < kRestoreIdGap;
+  if (entry.version() == stripe.version) {
+    return entry.restore_number() == file.get_restore_number(entry.stripe());
+  }
+  if (std::ranges::any_of(stripe.records, is_padding)) return is_closed;
+  return std::ranges::all_of(
+      std::span(stripe.records).last(stripe.version - entry.version()),
+      [&](const StripeRecord& record) { return has_committed_batches(entry, record); });
+}
+
+void FileMatcher::compare_stripe(const File& file, uint32_t index,
+                                 std::span<const ReportedReplica* const> replicas,
+                                 Comparison& comparison) const {
+  const Stripe& stripe = file.stripes[index];
+  const auto adopt_version = [&](uint64_t version, uint32_t restore_number) {
+    stored::AdoptReplicas::Stripe& adopted = *comparison.adoption.add_stripes();
+    adopted.set_stripe(index);
+    adopted.set_version(version);
+    adopted.set_restore_number(restore_number);
+  };
+  if (replicas.empty()) {
+    if (get_stripe_content(file, index) != StripeContent::kCommitted) return;
+    comparison.lacks_data = true;
+    return adopt_version(0, 0);
+  }
+  const auto get_rank = [&](const ReportedReplica* replica) {
+    return std::pair(get_replica_rank(replica), is_matching(file, replica->entry));
+  };
+  const ReportedReplica* best = std::ranges::max(replicas, {}, get_rank);
+  const bool is_stripe_matching = is_matching(file, best->entry);
+  const bool keeps_version = is_stripe_matching && best->entry.version() <= stripe.version;
+  if (!keeps_version) adopt_version(best->entry.version(), best->entry.restore_number());
+  if (!is_stripe_matching) {
+    const bool is_stale =
+        is_from_backup(file, best->entry) && best->entry.version() < stripe.version;
+    (is_stale ? comparison.lacks_data : comparison.is_changed) = true;
+  }
+  comparison.end_offset = std::max(comparison.end_offset, best->entry.end_offset());
+  comparison.visible_bytes += best->entry.visible_bytes();
+  comparison.last_truncate = std::max(comparison.last_truncate,
+                                      {best->entry.truncate_epoch(), best->entry.truncate_size()});
+
+  std::map<ServerId, pb::ReplicaState> states;
+  for (const ReportedReplica* replica : replicas) {
+    const pb::InventoryEntry& entry = replica->entry;
+    if (keeps_version ? is_matching(file, entry) && entry.version() <= stripe.version
+                      : get_replica_rank(replica) == get_replica_rank(best)) {
+      states[replica->server_id] = pb::REPLICA_IN_SYNC;
+    } else if (entry.version() == 0 ||
+               get_history_number(entry) == get_history_number(best->entry)) {
+      states.try_emplace(replica->server_id, pb::REPLICA_RETIRED);
+    } else {
+      comparison.diverged_replicas.push_back(replica);
+    }
+    if (entry.uncommitted().empty()) continue;
+    comparison.adoption.set_has_stale_batches(true);
+    if (entry.uncommitted().rbegin()->layout_id() >= first_lost_id_) {
+      comparison.adoption.set_has_later_writer(true);
+    }
+  }
+  if (StripePlacement placed = file.placement.stripes[index]; place_replicas(placed, states)) {
+    comparison.placement.stripes.set_stripe(index, std::move(placed));
+    comparison.has_new_placement = true;
+  }
+}
+
+std::optional<Striping> FileMatcher::find_striping(
+    std::span<const ReportedReplica> replicas) const {
+  uint32_t last_stripe = 0;
+  for (const auto& [server_id, entry] : replicas)
+    last_stripe = std::max(last_stripe, entry.stripe());
+  for (const auto& [server_id, entry] : replicas) {
+    if (entry.stripe_unit() >= kMinStripeUnit && entry.stripe_count() > last_stripe) {
+      return Striping{entry.stripe_unit(), entry.stripe_count()};
+    }
+  }
+  for (int index = 0; const uint32_t unit : candidate_units_) {
+    StripingConstraint constraint{unit};
+    for (const auto& [server_id, entry] : replicas) {
+      constraint.add_multiple(index < entry.stripe_count_multiples_size()
+                                  ? entry.stripe_count_multiples(index)
+                                  : StripingConstraint::kUnsatisfiable);
+    }
+    if (const auto striping = constraint.find_striping(last_stripe)) return striping;
+    ++index;
+  }
+  return std::nullopt;
+}
+
+// Its stripes start on the servers of one reported stripe.
+File FileMatcher::make_unknown_file(Striping striping,
+                                    std::span<const ReportedReplica> replicas) const {
+  const pb::InventoryEntry& first = replicas.front().entry;
+  std::map<ServerId, pb::ReplicaState> states;
+  uint64_t truncate_epoch = 0;
+  for (const auto& [server_id, entry] : replicas) {
+    truncate_epoch = std::max(truncate_epoch, entry.truncate_epoch());
+    if (entry.stripe() == first.stripe() && states.size() < term_.options.mirror_count) {
+      states[server_id] = pb::REPLICA_IN_SYNC;
+    }
+  }
+  StripePlacement stripe{.changed_epoch = 1};
+  place_replicas(stripe, states);
+  return {.id = first.file_id(),
+          .mirror_count = term_.options.mirror_count,
+          .placement = {.epoch = truncate_epoch + 1,
+                        .stripe_unit = striping.stripe_unit,
+                        .stripes = StripeMap(std::vector(striping.stripe_count, stripe))},
+          .stripes = SparseArray<Stripe>(striping.stripe_count)};
+}
+
+FileDecision FileMatcher::decide_file(FileId file_id,
+                                      std::span<const ReportedReplica> replicas) const {
+  const State& state = term_.state;
+  std::map<uint32_t, std::vector<const ReportedReplica*>> replicas_by_stripe;
+  for (const ReportedReplica& replica : replicas) {
+    replicas_by_stripe[replica.entry.stripe()].push_back(&replica);
+  }
+  FileDecision decision;
+  stored::Record& record = decision.record;
+  const File* file = state.find_file(file_id);
+  File unknown_file;
+  if (file == nullptr) {
+    const std::optional<Striping> striping = find_striping(replicas);
+    unknown_file = make_unknown_file(
+        striping.value_or(Striping{.stripe_count = replicas_by_stripe.rbegin()->first + 1}),
+        replicas);
+    file = &unknown_file;
+    decision.cause = striping ? pb::LostFile::UNKNOWN : pb::LostFile::UNREADABLE;
+    add_unknown_file(record, *file, *decision.cause, term_.runtime.get_wall_time_ns());
+  } else if (const pb::LostFile* lost_file = find_value(state.lost_files, file_id)) {
+    decision.cause = lost_file->cause();
+  }
+  for (const auto& entry : file->stripes.get_entries()) replicas_by_stripe.try_emplace(entry.index);
+
+  Comparison comparison{.placement = file->placement};
+  for (const auto& [index, stripe_replicas] : replicas_by_stripe) {
+    if (index < file->stripes.size()) {
+      compare_stripe(*file, index, stripe_replicas, comparison);
+    } else {
+      std::ranges::copy(stripe_replicas, std::back_inserter(comparison.diverged_replicas));
+    }
+  }
+  decision.diverged_replicas = std::move(comparison.diverged_replicas);
+  const bool differs = comparison.is_changed || comparison.lacks_data || file == &unknown_file;
+  if (differs && !decision.cause) {
+    decision.cause = comparison.is_changed ? pb::LostFile::CHANGED : pb::LostFile::INCOMPLETE;
+    add_lost_file(record, *state.find_inode(file_id), *decision.cause);
+  }
+
+  const auto [truncate_epoch, truncate_size] = comparison.last_truncate;
+  if (comparison.has_new_placement || truncate_epoch >= file->placement.epoch) {
+    comparison.placement.epoch = std::max(file->placement.epoch, truncate_epoch + 1);
+    stored::SetPlacement& change = *record.add_mutations()->mutable_set_placement();
+    change.set_file_id(file_id);
+    *change.mutable_placement() = state.encode_stored_placement(comparison.placement);
+  }
+  stored::AdoptReplicas& adoption = comparison.adoption;
+  if (differs) {
+    const bool is_truncated = truncate_epoch + epoch_gap_ > file->placement.epoch;
+    adoption.set_size(std::max(comparison.end_offset, is_truncated ? truncate_size : file->size));
+    adoption.set_hole_bytes(adoption.size() - std::min(adoption.size(), comparison.visible_bytes));
+  }
+  if (adoption.ByteSizeLong() > 0) {
+    adoption.set_file_id(file_id);
+    *record.add_mutations()->mutable_adopt_replicas() = adoption;
+  }
+  if (differs) {
+    // A hole may be a stripe that no server has reported.
+    add_lost_range_change(record, *file, RangeSet({{0, std::max<uint64_t>(adoption.size(), 1)}}));
+  }
+  return decision;
+}
+
+}  // namespace leasefs::metadata
