@@ -243,6 +243,33 @@ class LeaseFaults(FaultGroup):
             self.wait_briefly()
 
 
+class GeneralOutages(FaultGroup):
+    """Each lasts for `max_duration`."""
+
+    LABEL = "outage"
+
+    def __init__(self, cluster, log, max_duration, recording):
+        super().__init__(cluster, log, max_duration)
+        self._recording = recording
+
+    def choose_target(self):
+        return "all"
+
+    def inject_network_outage(self, _):
+        with contextlib.ExitStack() as stack:
+            for name in [*self.cluster.list_nodes("ds"), *self._recording.clients]:
+                stack.enter_context(self.cluster.isolate_node(name))
+            time.sleep(self._max_duration)
+        self.cluster.wait_until_healthy()
+
+    def inject_restart_of_all_servers(self, _):
+        nodes = self.cluster.list_nodes()
+        self.cluster.kill_nodes(*nodes)
+        time.sleep(self._max_duration)
+        self.cluster.start_nodes(nodes)
+        self.cluster.wait_until_healthy()
+
+
 class ClientFaults(FaultGroup):
     """Acts on the recorders of `recording`. Their names are also their firewall names."""
 

@@ -25,9 +25,9 @@ METRICS_SAMPLE_COUNT = 200
 RECORDERS_PER_INTERFACE = 2 if CORE_COUNT >= 8 else 1
 
 
-def start_recording(start_cluster, lease, may_evict, is_soak):
+def start_recording(start_cluster, lease, may_evict, is_soak, **options):
     cluster = start_cluster(data_servers=SERVER_COUNT, lease=f"{lease}s", move_delay="100ms",
-                            is_partitionable=True)
+                            is_partitionable=True, **options)
     recording = Recording(cluster, lease, may_evict)
     interfaces = os.environ.get("LEASEFS_HISTORY_INTERFACES", ",".join(INTERFACES)).split(",")
     for interface in ["library", *interfaces] * RECORDERS_PER_INTERFACE:
@@ -73,8 +73,11 @@ def test_single_server_faults_cause_no_violation_and_no_error(start_cluster, is_
     assert not checkpoint_failures
 
 
-def test_concurrent_faults_longer_than_the_lease_cause_no_violation(start_cluster, is_soak):
-    recording = start_recording(start_cluster, lease=3, may_evict=True, is_soak=is_soak)
+@pytest.mark.parametrize("eviction_timeout", ["3s", "120s"])
+def test_concurrent_faults_longer_than_the_lease_cause_no_violation(
+        start_cluster, is_soak, eviction_timeout):
+    recording = start_recording(start_cluster, lease=3, may_evict=True, is_soak=is_soak,
+                                eviction_timeout=eviction_timeout)
     arguments = recording.cluster, recording.log, 6
     groups = [faults.DataServerFaults(*arguments), faults.MetadataServerFaults(*arguments),
               faults.EtcdFaults(*arguments), faults.ClientFaults(*arguments, recording)]
@@ -82,6 +85,14 @@ def test_concurrent_faults_longer_than_the_lease_cause_no_violation(start_cluste
     report, checkpoint_failures = run_faults(recording, groups, SOAK_DURATION * is_soak or 60)
     assert report.coverage["evict"] > 0 and report.coverage["replay:after expiry"] > 0
     assert not [failure for failure in checkpoint_failures if '"verified":false' in failure]
+
+
+def test_general_outages_longer_than_the_eviction_timeout_cause_no_error(start_cluster, is_soak):
+    recording = start_recording(start_cluster, lease=10, may_evict=False, is_soak=is_soak)
+    group = faults.GeneralOutages(recording.cluster, recording.log, 15, recording)
+    report, checkpoint_failures = run_faults(recording, [group], SOAK_DURATION * is_soak)
+    assert not list_application_errors(report), report.format_text()
+    assert not checkpoint_failures
 
 
 def test_regular_writes_keep_their_order_behind_asymmetric_delays(start_cluster, is_soak):

@@ -1,5 +1,7 @@
 #include "simulation/scenarios/scenario.h"
 
+#include "protocol/placement.h"
+
 namespace leasefs::simulation {
 namespace {
 
@@ -115,7 +117,8 @@ pb::DescribeLayout::Reply Scenario::describe_layout() {
 }
 
 DataMachine& Scenario::find_first_replica() {
-  const ServerId server_id = describe_layout().placement().server_ids(0);
+  const Placement placement = decode_placement(describe_layout().placement()).value();
+  const ServerId server_id = placement.stripes[0].replicas.at(0).server_id;
   const auto servers = get_status().data_servers();
   const auto server = std::ranges::find(servers, server_id, &pb::DataServerStatus::server_id);
   return **std::ranges::find(cluster.get_data_machines(), server->name(), &Machine::get_name);
