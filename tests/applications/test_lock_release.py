@@ -85,15 +85,15 @@ def lock_paths(start_cluster):
     return cluster, *paths
 
 
-def test_repeated_unlock_releases_the_lock(lock_paths):
+def test_unlock_during_an_outage_releases_the_lock(lock_paths):
     cluster, path, other_path = lock_paths
-    unlock_call = "fcntl.flock(descriptor, fcntl.LOCK_UN)"
     with start_interpreter(path) as holder:
         execute_successfully(holder, LOCK_CALLS["flock"])
         cluster.kill_nodes("mds0")
-        assert [execute_line(holder, unlock_call) for _ in range(2)] == ["ETIMEDOUT"] * 2
+        send_line(holder, "fcntl.flock(descriptor, fcntl.LOCK_UN)")
+        time.sleep(5)
         cluster.start_node("mds0")
-        wait_until(lambda: execute_line(holder, unlock_call) == "ok", "the unlock succeeds")
+        assert read_result(holder) == "ok"
         assert is_lock_free(other_path, "flock")
         execute_successfully(holder, LOCK_CALLS["flock"])
         time.sleep(1)
@@ -106,8 +106,9 @@ def test_lock_of_a_process_that_exits_during_an_outage_ends(lock_paths, kind):
     with start_interpreter(path) as holder:
         execute_successfully(holder, LOCK_CALLS[kind])
         cluster.kill_nodes("mds0")
-    time.sleep(7)  # The close, the closing mark and the release time out.
-    cluster.start_node("mds0")
+        send_line(holder, "os._exit(0)")
+        time.sleep(7)  # Three times the operation timeout.
+        cluster.start_node("mds0")
     wait_until(lambda: is_lock_free(other_path, kind), "the lock is free", timeout=30)
 
 

@@ -140,9 +140,19 @@ def run_during_outage(cluster: Cluster, program: Path, command: str,
               config_path=cluster.write_client_config(operation_timeout="3s"))
     with pause_process(cluster.get_pid("mds0")):
         time.sleep(LEASE_SECONDS + 1)
-        result = job.run_command(command, 3)
-    cluster.wait_until_healthy()
-    return job, result
+        job.send_command(command, 3)
+        time.sleep(5)
+    return job, job.read_result()
+
+
+def read_lost_data(cluster: Cluster, program: Path, command: str,
+                   **mount_options: object) -> tuple[Job, int | None]:
+    job = Job(cluster, program, **mount_options)
+    cluster.kill_nodes(*cluster.list_nodes("ds"))
+    for node in cluster.list_nodes("ds"):
+        cluster.wipe_disk(node)
+    cluster.start_nodes(cluster.list_nodes("ds"))
+    return job, job.run_command(command, 3)
 
 
 @pytest.mark.parametrize("launcher", [[], pytest.param(UNTRACING_LAUNCHER, marks=needs_root)],
@@ -193,20 +203,15 @@ def test_refused_write_that_the_program_sees_has_no_later_effect(
     job.rotate_checkpoint()
 
 
-@pytest.mark.parametrize("is_repeated", [False, True])
-def test_write_during_an_outage_blocks_the_rotation_unless_it_is_repeated(
-        outage_cluster: Cluster, program: Path, is_repeated: bool) -> None:
-    job, byte_count = run_during_outage(outage_cluster, program, "write")
-    assert byte_count == 0
-    if is_repeated:
-        assert job.run_command("write", 3) == 3
-    assert job.run_command("sync") == (0 if is_repeated else -1)
-    assert job.wait_for_exit() == 0
-    if is_repeated:
-        job.rotate_checkpoint()
-    else:
-        with expect_error(errno.EIO):
-            job.rotate_checkpoint()
+@pytest.mark.parametrize("launcher", [[], pytest.param(UNTRACING_LAUNCHER, marks=needs_root)],
+                         ids=["traced", "untraced"])
+@pytest.mark.parametrize("command", ["write", "read", "pread"])
+def test_call_during_an_outage_succeeds(
+        outage_cluster: Cluster, program: Path, command: str, launcher: list[str]) -> None:
+    job, byte_count = run_during_outage(outage_cluster, program, command, launcher=launcher)
+    assert (byte_count, job.run_command("sync"), job.wait_for_exit()) == (3, 0, 0)
+    assert job.path.read_text() == ("xxx" if command == "write" else "old")
+    job.rotate_checkpoint()
 
 
 @pytest.mark.parametrize("command,expected_result,expected_status",
@@ -214,9 +219,8 @@ def test_write_during_an_outage_blocks_the_rotation_unless_it_is_repeated(
 def test_failed_read_terminates_the_job_only_if_ompio_has_made_it(
         outage_cluster: Cluster, program: Path, command: str, expected_result: int | None,
         expected_status: int) -> None:
-    job, result = run_during_outage(outage_cluster, program, command)
+    job, result = read_lost_data(outage_cluster, program, command)
     assert (result, job.wait_for_exit()) == (expected_result, expected_status)
-    assert job.path.read_text() == "old"
 
 
 @pytest.mark.parametrize("command", ["read", "write"])
@@ -240,5 +244,5 @@ def test_caught_signal_does_not_end_a_call_of_ompio(
                    reason="without the stack, a read of ompio equals one whose caller sees errors")
 def test_failed_read_of_an_untraced_rank_terminates_the_job(
         outage_cluster: Cluster, program: Path) -> None:
-    job, _ = run_during_outage(outage_cluster, program, "read", launcher=UNTRACING_LAUNCHER)
+    job, _ = read_lost_data(outage_cluster, program, "read", launcher=UNTRACING_LAUNCHER)
     assert job.wait_for_exit() != 0

@@ -1,4 +1,4 @@
-"""Open MPI's own MPI-IO ignores the ETIMEDOUT of a call during a metadata outage."""
+"""Open MPI's own MPI-IO would ignore an error of a call during a metadata outage."""
 
 import subprocess
 import time
@@ -44,7 +44,7 @@ int main(int argc, char** argv) {
 
 @pytest.mark.parametrize("library", ["romio321", "ompio"])
 @pytest.mark.parametrize("call", ["write", "read"])
-def test_mpi_call_during_an_outage_succeeds_or_fails_the_job(
+def test_mpi_call_during_an_outage_succeeds(
         start_cluster: Callable[..., Cluster], call: str, library: str) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1, lease=f"{LEASE_SECONDS}s")
     mount = cluster.mount(config_path=cluster.write_client_config(operation_timeout="3s"))
@@ -59,7 +59,8 @@ def test_mpi_call_during_an_outage_succeeds_or_fails_the_job(
     with pause_process(cluster.get_pid("mds0")):
         time.sleep(LEASE_SECONDS + 1)
         print(file=job.stdin, flush=True)
-        buffer_content = job.stdout.readline().strip()
+        time.sleep(5)
+    buffer_content = job.stdout.readline().strip()
     cluster.wait_until_healthy()
     job.communicate("\n", timeout=60)
-    assert job.returncode != 0 or (mount.path / "state").read_text() == buffer_content
+    assert job.returncode == 0 and (mount.path / "state").read_text() == buffer_content

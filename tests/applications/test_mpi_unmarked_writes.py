@@ -5,7 +5,6 @@ import errno
 import os
 import signal
 import subprocess
-import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -229,13 +228,13 @@ def test_refused_posix_write_of_a_rank_has_no_effect(
 @pytest.mark.parametrize("library", ["romio321", "ompio"])
 def test_failed_posix_read_of_a_rank_raises_no_signal(
         cluster: Cluster, program: Path, library: str) -> None:
-    config_path = cluster.write_client_config(operation_timeout="1s")
-    directory = cluster.mount(config_path=config_path).path
+    directory = cluster.mount().path
     (directory / "log").write_bytes(b"old\n")
     (directory / "new").write_bytes(b"old\n")
     job = Job(cluster, program, directory, library=library)
     job.run_command("read", 0, 4)
-    with pause_process(cluster.get_pid("mds0")):
-        time.sleep(LEASE_SECONDS + 1)
-        result = job.run_command("read_log", 0, 1024)
+    for node in cluster.list_nodes("ds"):
+        cluster.wipe_disk(node)
+    cluster.start_nodes(cluster.list_nodes("ds"))
+    result = job.run_command("read_log", 0, 1024)
     assert (result, job.wait_for_exit()) == (-1, 0)

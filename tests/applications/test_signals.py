@@ -15,7 +15,6 @@ from applications.interpreter import (execute_successfully, read_result, send_li
 from applications.system_calls import fork_function, open_descriptor
 from support.processes import pause_process, wait_until
 
-# Far below operation_timeout, after which a call would end without a signal.
 EXIT_TIMEOUT = 15
 # Longer than the time after which the mount ends an interrupted call.
 OBSERVATION_DURATION = 1.5
@@ -234,31 +233,20 @@ def save_open_files(interpreter: subprocess.Popen) -> None:
         "for number in numbers: os.fsync(number)")
 
 
-def test_successful_exit_waits_until_its_lost_writes_are_marked(cluster):
-    """One operation_timeout applies to all files of the process."""
-    path = cluster.mount(config_path=cluster.write_client_config(operation_timeout="6s")).path
+@pytest.mark.parametrize("kinds", [["ds"], ["ds", "mds"]], ids="-".join)
+def test_successful_exit_waits_until_its_writes_are_saved(cluster, kinds):
+    path = cluster.mount(config_path=cluster.write_client_config(operation_timeout="3s")).path
     with start_interpreter(path / "file") as interpreter:
         save_open_files(interpreter)
         with pause_servers(cluster, "ds"):
-            send_line(interpreter, "[os.write(number, b'lost') for number in numbers]; os._exit(0)")
-            assert interpreter.wait(60) == 0
-            for index in range(20):
-                assert cluster.run_json_command("stat", f"/file{index}")["is_incomplete"]
-
-
-def test_successful_exit_without_a_metadata_server_ends_after_two_timeouts(cluster):
-    """A commit checks its timeout between attempts of 5 s, which adds up to 10 s to the two."""
-    path = cluster.mount(config_path=cluster.write_client_config(operation_timeout="22s")).path
-    with start_interpreter(path / "file") as interpreter:
-        save_open_files(interpreter)
-        with pause_servers(cluster, "ds"):
-            execute_successfully(interpreter, "for number in numbers: os.write(number, b'lost')")
-            with pause_servers(cluster, "mds"):
+            execute_successfully(interpreter, "for number in numbers: os.write(number, b' too')")
+            with pause_servers(cluster, *kinds[1:]):
                 send_line(interpreter, "os._exit(0)")
-                assert interpreter.wait(3 * 22 - 1) == 0
-            for name in (f"/file{index}" for index in range(20)):
-                wait_until(lambda: cluster.run_json_command("stat", name)["is_incomplete"],
-                           f"{name} is marked")
+                time.sleep(12)
+                assert interpreter.poll() is None
+        assert interpreter.wait(60) == 0
+    client = cluster.start_client()
+    assert [client.read_file(f"/file{index}") for index in range(20)] == [b"saved too"] * 20
 
 
 def test_failing_exit_during_a_long_outage_ends_before_the_commit(cluster):

@@ -125,8 +125,6 @@ def test_client_that_reaches_three_of_eight_servers_saves_a_file(
     assert other_client.read_file("/file0")[:len(data)] == data
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a read delays commits for at most half a lease")
 def test_read_of_over_half_a_lease_succeeds_under_continuous_commits(
         start_routed_cluster: Callable[..., RateLimitedCluster]) -> None:
     """The links need 6 s for the read, and the writer changes both stripes."""
