@@ -58,5 +58,27 @@ TEST_F(TruncateScenario, RanksThatTruncateToOneSizeAreRecalledOnceEach) {
   EXPECT_LE(callback_frame_count, 2 * kRankCount);
 }
 
+// The read renews the view lease directly before the timeout, so that the append needs no request.
+TEST_F(TruncateScenario, TimedOutTruncatePrecedesALaterAppendOrHasNoEffect) {
+  cluster.get_session_options().operation_timeout = 2s;
+  Client& other = add_client();
+  ASSERT_THAT(run_task(other.file->append_bytes('o', 1)), is_ok());
+  Client& writer = add_client();
+  for (int index = 0; index < 11; ++index) {
+    ASSERT_THAT(run_task(writer.file->append_bytes('o', 1)), is_ok());
+    ASSERT_THAT(run_task(writer.file->sync_file()), is_ok());
+  }
+  simulator.run_for(1s);
+  hold_frames<pb::LayoutFlush>(other, rpc::FrameKind::kRequest);
+  auto truncate = start_task(writer.file->truncate_file(0, false), 1920ms);
+  ASSERT_THAT(run_task(writer.file->read_ranges({{0, 100}})), is_ok());
+  ASSERT_THAT(run_task(std::move(truncate)), fails_with(ErrorCode::kTimeout));
+  ASSERT_THAT(run_task(writer.file->append_bytes('n', 1)), is_ok());
+  release_frames();
+  simulator.run_for(1s);
+  ASSERT_THAT(run_task(writer.file->close_file()), is_ok());
+  EXPECT_THAT(read_file(), testing::AnyOf("n", std::string(12, 'o') + "n"));
+}
+
 }  // namespace
 }  // namespace leasefs::simulation
