@@ -71,6 +71,8 @@ class Protocol:
         placement = self.call_metadata_server("DescribeLayout", {
             "context": {"credentials": get_process_credentials()},
             "location": make_location(path)})["placement"]
+        placement = self._client.run_command(
+            "expand_placement", self.encode_message("Placement", placement))
         servers = {server["server_id"]: server for server in self.list_data_servers()}
         replicas = (servers[server_id] for server_id in placement["server_ids"])
         return [list(itertools.islice(replicas, count)) for count in placement["replica_counts"]]

@@ -3,6 +3,7 @@
 #include "protocol/batch.h"
 #include "protocol/key_policy.pb.h"
 #include "protocol/link.pb.h"
+#include "protocol/placement.h"
 #include "protocol/quota.pb.h"
 #include "support/commands.h"
 
@@ -85,6 +86,14 @@ Result<Message> decode_message(const Message& request) {
   return Message{convert_to_json(*message)};
 }
 
+// The payload is a pb::Placement. Returns it with the replicas of every stripe.
+Result<Message> expand_placement(const Message& request) {
+  pb::Placement message;
+  message.ParseFromString(request.payload);
+  ASSIGN_OR_RETURN(const Placement placement, decode_placement(message));
+  return Message{convert_to_json(encode_placement(placement, PlacementForm::kExpanded))};
+}
+
 Result<Message> get_method_id(const Message& request) {
   const Descriptor& method = find_type(request.fields.at("method"));
   return Message{{{"id", method.FindEnumValueByName("ID")->number()}}};
@@ -127,6 +136,7 @@ void add_protocol_commands(client::Context& context, CommandTable& table) {
 
   table["encode"] = encode_message;
   table["decode"] = decode_message;
+  table["expand_placement"] = expand_placement;
   table["get_method_id"] = get_method_id;
   table["describe_batch"] = describe_batch;
   table["list_metadata_servers"] = [&context](const Message& /*request*/) {
