@@ -12,7 +12,6 @@ from applications.sharing import expect_errno
 from cluster.restores import finish_restore, restore_backup, restore_cluster, take_backup
 from support.client import ClientError
 from support.cluster import Cluster
-from support.processes import wait_until
 from support.protocol import Protocol
 from support.users import KeyHolder, expect_command_error, needs_root
 
