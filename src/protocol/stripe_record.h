@@ -16,7 +16,7 @@ namespace leasefs {
 // | TRUNCATE | new size        | epoch          | Visible bytes from the size on are discarded,   |
 // |          |                 |                | and tickets below the epoch are refused.        |
 // The COMMIT of a finished transaction, and a TRUNCATE whose epoch is not above that of the last
-// one, only advance the version.
+// one, only advance the version. Metadata formats 3 to 5 record a growth as a TRUNCATE of epoch 0.
 struct StripeRecord {
   pb::RecordKind kind = pb::RECORD_COMMIT;
   uint32_t batch_count = 0;

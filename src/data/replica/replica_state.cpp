@@ -115,9 +115,10 @@ bool ReplicaState::apply_record(const StripeRecord& record, std::vector<IndexCha
     }
   } else if (record.kind == pb::RECORD_ABORT) {
     abort_layouts(record.first_operand, std::max(record.first_operand, record.second_operand));
-  } else if (record.second_operand > summary_.min_epoch) {
+  } else if (record.second_operand == 0 || record.second_operand > summary_.min_epoch) {
     changes.emplace_back(Truncation{record.first_operand});
-    summary_.min_epoch = record.second_operand;
+    if (record.first_operand == 0) summary_.lost_extents = nullptr;
+    summary_.min_epoch = std::max(summary_.min_epoch, record.second_operand);
     summary_.truncate_size = record.first_operand;
   }
   if (record.stripe_unit != 0) {

@@ -231,6 +231,7 @@ pb::RecordSummary encode_summary(const RecordSummary& summary) {
   message.set_restore_number(summary.restore_number);
   message.set_stripe_unit(summary.stripe_unit);
   message.set_stripe_count(summary.stripe_count);
+  if (summary.lost_extents) *message.mutable_lost_writes() = summary.lost_extents->encode();
   for (const auto& [layout_id, transaction] : summary.finished_transactions) {
     message.add_layout_ids(layout_id);
     message.add_finished_transactions(transaction);

@@ -80,6 +80,7 @@ Status RecordApplier::set_attributes(const stored::Attributes& attributes) {
     return make_error(ErrorCode::kCorrupt, "the type of inode {} changes", attributes.file_id());
   }
   const UsageUpdate update(state_, attributes.file_id());
+  state_.namespace_bytes += count_acl_bytes(attributes) - count_acl_bytes(inode->attributes);
   inode->attributes = attributes;
   update_change_time(*inode);
   return {};

@@ -191,7 +191,7 @@ TEST_F(RecallTest, TruncateRecallsWritersBeyondTheNewSizeOnce) {
   simulator_.run_for(1s);
   EXPECT_EQ(second_.changes.size(), 1);
   EXPECT_THAT(data_servers_[0].files[layout.file_id()].begin()->second.record_kinds,
-              testing::ElementsAre(pb::RECORD_COMMIT, pb::RECORD_TRUNCATE, pb::RECORD_TRUNCATE));
+              testing::ElementsAre(pb::RECORD_COMMIT, pb::RECORD_TRUNCATE));
 }
 
 TEST_F(RecallTest, RetriedOpenTruncatesOnce) {
