@@ -5,6 +5,7 @@
 #include <set>
 
 #include "admin/local_destination.h"
+#include "protocol/trash.h"
 
 namespace leasefs::admin {
 namespace {
@@ -94,6 +95,11 @@ class TreeRestorer {
       : trash_(trash), target_path_(std::move(target_path)), is_target_chosen_(is_target_chosen) {}
 
   Status restore_entry(const pb::TrashEntry& entry, const std::string& path) {
+    // A mount would return only the error number of the server's refusal.
+    if (entry.ancestor_ids().empty() && !is_target_chosen_) {
+      report_.errors.push_back(fmt::format("{}: {}", path, kOldEntryMessage));
+      return {};
+    }
     RETURN_IF_ERROR(provide_directory(get_parent_path(path), entry));
     pb::Undelete::Item& item = *request_.add_items();
     item.set_entry_id(entry.entry_id());
@@ -103,7 +109,6 @@ class TreeRestorer {
     if (is_target_chosen_) {
       item.set_chosen_prefix_length(static_cast<uint32_t>(target_path_.size()));
     }
-    if (entry.ancestor_ids().empty()) former_modes_[path] = entry.attributes().mode();
     if (is_directory(entry)) known_paths_.insert(path);
     return request_.items_size() < kItemsPerRequest ? Status() : send_items();
   }
@@ -141,14 +146,6 @@ class TreeRestorer {
                       path);
   }
 
-  // A mount returns no reply, so the mode is read back.
-  bool has_mode_changed(const std::string& path) {
-    const auto former = former_modes_.find(path);
-    if (former == former_modes_.end()) return false;
-    const Result<pb::Attributes> attributes = trash_.get_attributes(path);
-    return attributes && attributes->mode() != former->second;
-  }
-
   Status send_items() {
     if (request_.items().empty()) return {};
     ASSIGN_OR_RETURN(const auto reply, trash_.restore_entries(request_));
@@ -157,9 +154,6 @@ class TreeRestorer {
       const pb::ErrorReply& result = reply.results(index);
       if (result.code() == 0) {
         ++report_.restored_count;
-        if (has_mode_changed(item.target_path())) {
-          report_.restricted_paths.push_back(item.target_path());
-        }
       } else if (static_cast<ErrorCode>(result.code()) != ErrorCode::kExists) {
         report_.errors.push_back(fmt::format("{}: {}", item.target_path(), result.message()));
       } else {
@@ -167,7 +161,6 @@ class TreeRestorer {
       }
     }
     request_.clear_items();
-    former_modes_.clear();
     return {};
   }
 
@@ -176,7 +169,6 @@ class TreeRestorer {
   bool is_target_chosen_;
   std::set<std::string> known_paths_{"/"};  // Directories that need no further action.
   pb::Undelete::Request request_;
-  std::map<std::string, uint32_t> former_modes_;  // Of its items without ancestor ids, by path.
   UndeleteReport report_;
 };
 

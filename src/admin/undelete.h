@@ -16,8 +16,6 @@ struct UndeleteReport {
   uint64_t restored_count = 0;
   std::vector<std::string> skipped_paths;  // These exist, so their entries stay in the trash.
   std::vector<std::string> created_paths;  // Directories that neither existed nor had an entry.
-  // Restored without group and other access, because their directories may have been replaced.
-  std::vector<std::string> restricted_paths;
   std::vector<std::string> errors;
 };
 

@@ -118,7 +118,6 @@ Status undelete_entries(ClusterConnection& cluster, const TrashOptions& argument
   cluster.print_result({{"restored_count", report.restored_count},
                         {"skipped_paths", report.skipped_paths},
                         {"created_paths", report.created_paths},
-                        {"restricted_paths", report.restricted_paths},
                         {"failed_count", report.errors.size()}});
   if (!report.errors.empty()) {
     return make_error(ErrorCode::kIo, "{} entries stay in the trash; the first: {}",

@@ -11,9 +11,12 @@ namespace leasefs {
 // Of one Undelete or PurgeTrash request.
 inline constexpr int kMaxTrashItemCount = 512;
 
-// Follows the name of a directory. An Undelete item fails with kNotPermitted only for this reason.
+// An Undelete item fails with kNotPermitted only for these two reasons. The first follows the name
+// of a directory.
 inline constexpr std::string_view kLessPrivateMessage =
-    "has another owner or a wider mode than the deleted directory; use --to";
+    "has another owner or a wider mode or ACL than the deleted directory; use --to";
+inline constexpr std::string_view kOldEntryMessage =
+    "an earlier release has deleted it without recording who could reach it; use --to";
 
 // True if `path` is `directory_path` or below it. Both are canonical.
 inline bool is_within(std::string_view directory_path, std::string_view path) {

@@ -3,16 +3,13 @@
 import os
 import subprocess
 from collections.abc import Callable
-from pathlib import Path
 
 import pytest
 
 from applications.sharing import MIB, get_usage
 from applications.test_quota_limits import create_quota_directory
-from applications.test_undelete_selection import run_script
 from support.cluster import Cluster
-from support.releases import RELEASES, get_release_binary
-from support.users import expect_command_error, needs_root, run_as_user
+from support.users import expect_command_error
 
 
 def start_trash_cluster(start_cluster: Callable[..., Cluster], **options: object) -> Cluster:
@@ -66,60 +63,3 @@ def test_purge_moves_no_charge_to_another_quota(
     cluster.run_command("trash", "purge", f"/ocean/run/{purged_name}")
     assert get_usage(cluster, "--directory", "/ocean") == (6 * MIB, 1)
     assert get_usage(cluster, "--directory", "/ice") == (0, 1)
-
-
-def upgrade_with_changed_directories(start_cluster: Callable[..., Cluster]) -> tuple[Cluster, Path]:
-    """Returns the cluster and the root of a mount."""
-    cluster = start_trash_cluster(start_cluster, binary=get_release_binary(RELEASES[1]))
-    root = cluster.mount().path
-    root.chmod(0o1777)
-    run_script(2000, root, """
-        umask 022; mkdir owner partial next; mkdir -m 700 rotated
-        touch owner/file partial/file partial/first rotated/file
-        rm -r owner/file partial rotated/file; mv rotated previous; mv next rotated""")
-    os.chown(root / "owner", 2001, 2001)
-    cluster.run_command("undelete", "/partial/first")
-    cluster.upgrade()
-    return cluster, root
-
-
-@needs_root
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="such a directory looks like a replacement, so the mode is restricted")
-@pytest.mark.parametrize("name", ["owner", "partial"])
-def test_entry_of_the_previous_release_keeps_its_mode_in_a_changed_directory(
-        start_cluster: Callable[..., Cluster], name: str) -> None:
-    cluster, root = upgrade_with_changed_directories(start_cluster)
-    cluster.run_command("undelete", f"/{name}")
-    assert run_as_user(2002, "cat", root / name / "file").returncode == 0
-
-
-@needs_root
-def test_entry_of_the_previous_release_is_compared_with_its_directory(
-        start_cluster: Callable[..., Cluster]) -> None:
-    cluster, root = upgrade_with_changed_directories(start_cluster)
-    for name in ("owner", "partial", "rotated"):
-        report = cluster.run_json_command("undelete", f"/{name}")
-        assert run_as_user(2002, "cat", root / name / "file").returncode != 0
-        assert run_as_user(2000, "cat", root / name / "file").returncode == 0
-        assert report["restricted_paths"] == [f"/{name}/file"]
-
-
-@pytest.mark.parametrize("is_changed", [False, True])
-def test_entries_of_the_previous_release_keep_their_modes_in_identified_directories(
-        start_cluster: Callable[..., Cluster], is_changed: bool) -> None:
-    cluster = start_trash_cluster(start_cluster, binary=get_release_binary(RELEASES[1]))
-    root = cluster.mount().path
-    subprocess.run(["sh", "-ec", """
-        umask 022; mkdir -p home/run/tree/output; cd home/run
-        touch first second tree/file tree/output/first tree/output/second
-        rm -r first second tree"""], cwd=root, check=True)
-    if is_changed:
-        for path in ("home/new", "home/run/new"):
-            (root / path).mkdir()
-    cluster.upgrade()
-    report = cluster.run_json_command("undelete", "/home/run")
-    assert report["restored_count"] == 7
-    top_paths = [f"/home/run/{name}" for name in ("first", "second", "tree")]
-    assert report["restricted_paths"] == (top_paths if is_changed else [])
-    assert (root / "home/run/tree/output/second").stat().st_mode & 0o777 == 0o644

@@ -7,7 +7,6 @@ from pathlib import Path
 import pytest
 
 from support.cluster import Cluster
-from support.releases import RELEASES, get_release_binary
 from support.users import expect_command_error, needs_root, run_as_user
 
 
@@ -153,24 +152,3 @@ def test_id_excludes_the_entries_of_a_renamed_directory(cluster: Cluster) -> Non
     expect_command_error(cluster, "neither exists", "undelete", "/run", "--to", "/run/old")
     cluster.run_command("undelete", "/run", "--id", entry_id)
     assert read_files(root / "run") == {"next.log": "next"}
-
-
-@needs_root
-def test_entries_of_the_previous_release_stay_restorable_and_private(start_cluster) -> None:
-    cluster = start_cluster(data_servers=2, metadata_servers=1,
-                            binary=get_release_binary(RELEASES[1]))
-    cluster.run_command("trash", "set", "/", "--retention", "1d")
-    root = cluster.mount().path
-    root.chmod(0o1777)
-    run_script(2000, root, """
-        for name in removed renamed intact; do mkdir -m 700 $name; echo secret > $name/file; done
-        mkdir kept; echo public > kept/file
-        rm -r removed renamed/file intact kept/file; mv renamed other""")
-    run_script(2002, root, "mkdir removed renamed; rmdir removed; mkdir removed")
-    cluster.upgrade()
-    for name in ("removed", "renamed"):
-        expect_command_error(cluster, "another owner or a wider mode", "undelete", f"/{name}")
-        cluster.run_command("undelete", f"/{name}/file", "--to", f"/{name}.file")
-    for name in ("intact", "kept"):
-        cluster.run_command("undelete", f"/{name}")
-        assert os.listdir(root / name) == ["file"]

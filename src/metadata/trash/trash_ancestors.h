@@ -16,31 +16,13 @@ FileId get_original_id(const Directory& directory) {
 // Sets `ancestors` and `has_mixed_quotas` of a new entry that has its path and file id.
 void record_ancestors(const State& state, const Inode& directory, stored::TrashEntry& entry);
 
-// The change times of directories, without the changes that this term's undeletes have made. Those
-// move no directory.
-class DirectoryChangeTimes {
- public:
-  [[nodiscard]] int64_t get_change_time_ns(const Inode& directory) const;
-  // Until the next change of `directory`, get_change_time_ns() returns `previous_time_ns`.
-  void ignore_last_change(const Inode& directory, int64_t previous_time_ns);
-
- private:
-  struct IgnoredChange {
-    int64_t time_ns = 0;
-    int64_t previous_time_ns = 0;
-  };
-  absl::flat_hash_map<FileId, IgnoredChange> changes_;
-};
-
 // Compares the directories from `directory` upward with those above the entry, as far as their
 // names are equal and their paths are longer than `chosen_prefix_length`; the others are the
 // caller's choice. Fails with kNotPermitted if one is a different directory, and less private.
-// Returns the mode for the entry's inode. It lacks group and other access if the entry has no
-// `ancestors` and one of the directories may have replaced a more private one.
-Result<uint32_t> select_restored_mode(const State& state, const DirectoryChangeTimes& change_times,
-                                      const pb::Credentials& credentials,
-                                      const stored::TrashEntry& entry, const Inode& directory,
-                                      size_t chosen_prefix_length);
+// An entry without `ancestors` allows no comparison, so it fails unless the caller has chosen.
+Status check_restored_privacy(const State& state, const pb::Credentials& credentials,
+                              const stored::TrashEntry& entry, const Inode& directory,
+                              size_t chosen_prefix_length);
 
 // True if a restoration as `path` in `directory` returns a name that was allowed to be under
 // another directory quota than the file's other names.

@@ -252,47 +252,26 @@ Status TrashService::restore_entry(const pb::Credentials& credentials,
   if (!is_within(scope_path, state.usage.get_path(target.directory->get_id()).value_or(""))) {
     return make_error(ErrorCode::kCrossDevice, "the target is not below {}", scope_path);
   }
-  ASSIGN_OR_RETURN(const uint32_t mode,
-                   select_restored_mode(state, change_times_, credentials, *entry,
-                                        *target.directory, item.chosen_prefix_length()));
+  RETURN_IF_ERROR(check_restored_privacy(state, credentials, *entry, *target.directory,
+                                         item.chosen_prefix_length()));
   RETURN_IF_ERROR(may_mix_quotas(*entry, *target.directory, item.target_path())
                       ? check_link_room(term_, inode, target.directory->get_id())
                       : check_link_quotas(term_, inode, target.directory->get_id()));
   RETURN_IF_ERROR(directory_leases_.check_change(inode));
   stored::Record record;
-  const FileId restored_id =
-      inode.is_directory() ? add_directory_copy(record, inode, mode) : inode.get_id();
-  if (!inode.is_directory() && mode != inode.attributes.mode()) {
-    (*record.add_mutations()->mutable_set_attributes() = inode.attributes).set_mode(mode);
-  }
-  add_entry(record, target, restored_id);
+  add_entry(record, target,
+            inode.is_directory() ? add_directory_copy(record, inode) : inode.get_id());
   record.add_mutations()->set_remove_trash_entry(item.entry_id());
-  const bool has_ancestors = !entry->ancestors().empty();
-  const bool keeps_name =
-      item.target_path().ends_with(entry->path().substr(entry->path().rfind('/')));
-  // An entry below the path of --to keeps its position in the restored tree.
-  const bool is_moved = !keeps_name || (item.target_path() != entry->path() &&
-                                        item.target_path().size() <= item.chosen_prefix_length());
-  const FileId directory_id = target.directory->get_id();
-  const int64_t change_time_ns = change_times_.get_change_time_ns(*target.directory);
   term_.write_record(std::move(record));
-  if (has_ancestors) return {};
-  // The entries that follow in the same tree must find these directories unchanged.
-  const Inode& restored = *state.find_inode(restored_id);
-  if (restored.is_directory() && is_moved) return {};
-  change_times_.ignore_last_change(*state.find_inode(directory_id), change_time_ns);
-  if (restored.is_directory()) change_times_.ignore_last_change(restored, /*previous_time_ns=*/0);
   return {};
 }
 
-FileId TrashService::add_directory_copy(stored::Record& record, const Inode& directory,
-                                        uint32_t mode) const {
+FileId TrashService::add_directory_copy(stored::Record& record, const Inode& directory) const {
   const State& state = term_.state;
   const FileId copy_id = term_.allocate_id(record);
   stored::Attributes& attributes =
       *record.add_mutations()->mutable_create_inode()->mutable_attributes() = directory.attributes;
   attributes.set_file_id(copy_id);
-  attributes.set_mode(mode);
   attributes.set_original_id(get_original_id(directory.attributes));
   for (const auto& [name, value] : directory.extended_attributes) {
     stored::ExtendedAttribute& change = *record.add_mutations()->mutable_set_extended_attribute();

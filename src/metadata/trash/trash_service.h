@@ -4,7 +4,6 @@
 #include "metadata/namespace/directory_leases.h"
 #include "metadata/namespace/path_resolution.h"
 #include "metadata/sessions.h"
-#include "metadata/trash/trash_ancestors.h"
 #include "protocol/trash.pb.h"
 
 namespace leasefs::metadata {
@@ -37,12 +36,11 @@ class TrashService {
  private:
   // A mount's kernel never revives a removed directory that is still some process's working
   // directory, so a directory is restored as a new inode. Returns its id.
-  FileId add_directory_copy(stored::Record& record, const Inode& directory, uint32_t mode) const;
+  FileId add_directory_copy(stored::Record& record, const Inode& directory) const;
   Task<> expire_entries();
 
   Term& term_;
   DirectoryLeases& directory_leases_;
-  DirectoryChangeTimes change_times_;
   TaskScope scope_;
 };
 
