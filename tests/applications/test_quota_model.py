@@ -16,10 +16,6 @@ CALL_COUNT = 60
 SEED_COUNT = 20
 
 
-class EarlyQuotaError(Exception):
-    """A write that fits below the limit has failed with EDQUOT."""
-
-
 def make_random_call(generator: random.Random, descriptor: int, is_append: bool, model: bytearray,
                      total_size: int, has_holes: bool) -> None:
     """Applies the call to `model`. Written bytes are nonzero, so its zeros are the holes."""
@@ -37,9 +33,7 @@ def make_random_call(generator: random.Random, descriptor: int, is_append: bool,
             assert os.pwrite(descriptor, b"x" * length, offset) == length
         except OSError as error:
             required_bytes = length if has_holes else max(0, offset + length - len(model))
-            assert error.errno == errno.EDQUOT
-            if total_size + required_bytes <= LIMIT_BYTES:
-                raise EarlyQuotaError(f"{total_size=}, {required_bytes=}") from error
+            assert error.errno == errno.EDQUOT and total_size + required_bytes > LIMIT_BYTES
             return
         model[:] = model.ljust(offset, b"\0")
         model[offset:offset + length] = b"x" * length
@@ -74,11 +68,21 @@ def check_seed(cluster: Cluster, roots: list[Path], seed: int, has_holes: bool) 
     assert has_holes or quota["used_bytes"] == count_data_bytes(models), name
 
 
-@pytest.mark.xfail(raises=EarlyQuotaError, strict=False,
-                   reason="in some runs, a write that fits gets EDQUOT")
 @pytest.mark.parametrize("has_holes", [False, True])
 def test_random_calls_near_a_quota_match_a_model(start_cluster, has_holes: bool) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
     roots = [cluster.mount().path for _ in range(2)]
     for seed in range(SEED_COUNT):
         check_seed(cluster, roots, seed, has_holes)
+
+
+def test_overwrite_waits_for_the_commit_that_fills_a_hole(start_cluster) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    cluster.run_command("quota", "set", "--directory", "/", "--bytes", 150_000)
+    with contextlib.ExitStack() as stack:
+        first, second = (stack.enter_context(open(cluster.mount().path / "file", "wb", buffering=0))
+                         for _ in range(2))
+        os.pwrite(second.fileno(), b"x" * 70_000, 60_000)
+        os.pwrite(first.fileno(), b"x" * 60_000, 0)
+        os.fsync(second.fileno())
+        assert os.pwrite(second.fileno(), b"y" * 100_000, 0) == 100_000

@@ -80,7 +80,7 @@ void QuotaGrants::update_file(FileId file_id) {
                             });
   const uint64_t invalidation_number =
       enters_quota || loses_free_overwrites ? ++invalidation_count_ : previous->invalidation_number;
-  if (previous != nullptr) remove_file(file_id);
+  if (previous != nullptr) remove_file(file_id, keys);
   if (keys.empty()) return;
 
   FileQuota& quota = files_[file_id] = {.keys = keys,
@@ -98,13 +98,13 @@ void QuotaGrants::update_file(FileId file_id) {
   }
 }
 
-void QuotaGrants::remove_file(FileId file_id) {
+void QuotaGrants::remove_file(FileId file_id, const QuotaKeys& kept_keys) {
   const FileQuota& file = files_.at(file_id);
-  while (!file.layouts.empty()) remove_grant(file_id, file.layouts.begin()->first);
+  while (!file.layouts.empty()) remove_grant(file_id, file.layouts.begin()->first, kept_keys);
   for (const QuotaKey key : file.keys) {
     Account& account = accounts_.at(key);
     account.file_ids.erase(file_id);
-    if (account.file_ids.empty()) accounts_.erase(key);
+    if (account.file_ids.empty() && std::ranges::count(kept_keys, key) == 0) accounts_.erase(key);
   }
   files_.erase(file_id);
 }
@@ -127,14 +127,14 @@ QuotaGrants::LayoutQuota& QuotaGrants::set_grant(FileQuota& file, LayoutId layou
   return grant;
 }
 
-void QuotaGrants::remove_grant(FileId file_id, LayoutId layout_id) {
+void QuotaGrants::remove_grant(FileId file_id, LayoutId layout_id, const QuotaKeys& kept_keys) {
   FileQuota* file = find_value(files_, file_id);
   if (file == nullptr || !file->layouts.contains(layout_id)) return;
   set_grant(*file, layout_id, 0);
   for (const QuotaKey key : file->keys) {
     Account& account = accounts_.at(key);
     --account.layout_count;
-    account.round.remove_layout(layout_id);
+    if (std::ranges::count(kept_keys, key) == 0) account.round.remove_layout(layout_id);
   }
   file->layouts.erase(layout_id);
   invalid_layout_ids_.erase(layout_id);
@@ -234,7 +234,7 @@ Result<pb::GetSpace::Reply> QuotaGrants::get_space(const Caller& caller,
     pb::GetSpace::Request release = request;
     release.clear_required();
     RETURN_IF_ERROR(space_.get_space(caller, release));
-    if (const Status status = resolve_shortage(key, *grant, required_bytes); !status) {
+    if (const Status status = resolve_shortage(key, *file, *grant, required_bytes); !status) {
       grant->wait_start_time.reset();
       return tl::unexpected(status.error());
     }
@@ -262,9 +262,12 @@ bool QuotaGrants::is_short(const Account& account) const {
          (end_time != 0 && term_.get_time() - end_time < kQuotaShortageDuration.count());
 }
 
-Status QuotaGrants::resolve_shortage(QuotaKey key, LayoutQuota& grant, uint64_t required_bytes) {
-  // Once the layout's own writes are committed, this one may turn out to be an overwrite.
-  if (grant.byte_count == 0) {
+Status QuotaGrants::resolve_shortage(QuotaKey key, const FileQuota& file, LayoutQuota& grant,
+                                     uint64_t required_bytes) {
+  // Once the writes of all the file's layouts are committed, this one may turn out to be an
+  // overwrite.
+  const auto has_bytes = [](const auto& entry) { return entry.second.byte_count > 0; };
+  if (std::ranges::none_of(file.layouts, has_bytes)) {
     RETURN_IF_ERROR(check_quota(term_.state, key, {.byte_count = required_bytes}));
   }
   if (!grant.wait_start_time) grant.wait_start_time = term_.get_time();

@@ -68,10 +68,11 @@ class QuotaGrants {
   void update_all_files();
   // Moves the file's grants to the quotas that it is now subject to.
   void update_file(FileId file_id);
-  void remove_file(FileId file_id);
+  // The file's layouts stay in the running rounds of `kept_keys`, which wait for their answers.
+  void remove_file(FileId file_id, const QuotaKeys& kept_keys);
   LayoutQuota& set_grant(FileQuota& file, LayoutId layout_id, uint64_t byte_count,
                          bool is_presumed = false);
-  void remove_grant(FileId file_id, LayoutId layout_id);
+  void remove_grant(FileId file_id, LayoutId layout_id, const QuotaKeys& kept_keys = {});
 
   [[nodiscard]] uint64_t get_available_bytes(QuotaKey key) const;
   // The bytes that a layout gets beyond those it requires; at most as many as `space` covers.
@@ -82,7 +83,8 @@ class QuotaGrants {
   // While this is true, the quota grants only required bytes.
   [[nodiscard]] bool is_short(const Account& account) const;
   // Starts a round that may make `required_bytes` available. Fails if the last one has not.
-  Status resolve_shortage(QuotaKey key, LayoutQuota& grant, uint64_t required_bytes);
+  Status resolve_shortage(QuotaKey key, const FileQuota& file, LayoutQuota& grant,
+                          uint64_t required_bytes);
   // As resolve_shortage(), for a request that a round from `wait_start_time` on can refuse.
   Status request_round(QuotaKey key, ClusterTime wait_start_time, uint64_t required_bytes);
   // The grants of the layouts that have not committed since they reported.
