@@ -5,12 +5,10 @@
 
 #include "data/copy/local_repair.h"
 #include "data/replica/data_verification.h"
+#include "protocol/disk_selection.h"
 
 namespace leasefs::data {
 namespace {
-
-// A disk gets new replicas while no other has this many times its free space.
-constexpr uint64_t kMaxFreeSpaceRatio = 4;
 
 // The reserve for many small replicas is divided into about this many parts for each disk.
 constexpr uint64_t kMaxReservePartsPerDisk = 8;
@@ -395,7 +393,8 @@ DiskRouter::Entry& DiskRouter::select_disk(FileId file_id, uint64_t copy_bytes) 
     const double share = weight / total_weight;
     entry->credit += share;
     // The margin keeps a disk from a further replica for a slightly larger free space.
-    const bool is_below_share = replica_count == 0 || replica_count + 0.1 < total_count * share;
+    const bool is_below_share =
+        replica_count == 0 || replica_count + kMinMissingReplicaCount < total_count * share;
     const std::pair score(is_below_share, entry->credit);
     if (score <= best_score) continue;
     best_score = score;

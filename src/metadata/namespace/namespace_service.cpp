@@ -1,13 +1,10 @@
 #include "metadata/namespace/namespace_service.h"
 
-#include "common/arithmetic.h"
 #include "metadata/namespace/inode_records.h"
 #include "metadata/namespace/metadata_space.h"
 #include "metadata/namespace/permissions.h"
-#include "metadata/placement/slot_allocation.h"
 #include "metadata/quota/quota_checks.h"
-#include "metadata/space/file_size_limit.h"
-#include "metadata/space/replacement_space.h"
+#include "metadata/space/capacity_model.h"
 #include "metadata/trash/trash_records.h"
 
 namespace leasefs::metadata {
@@ -207,29 +204,11 @@ Result<pb::StatFileSystem::Reply> NamespaceService::stat_file_system(
   if (servers_.is_awaiting_registrations()) {
     return make_error(ErrorCode::kRetryLater, "data servers have yet to register");
   }
-  // All three by failure domain.
-  std::map<uint32_t, uint64_t> capacity_bytes;
-  std::map<uint32_t, uint64_t> free_bytes;
-  std::map<uint32_t, uint64_t> unreserved_bytes;
-  std::vector<uint32_t> domain_indexes;
-  for (const RegisteredServer& server : servers_.get_servers()) {
-    if (!server.is_up() || term_.state.get_server(server.id).is_draining()) continue;
-    domain_indexes.push_back(server.domain_index);
-    capacity_bytes[server.domain_index] += server.report.capacity_bytes();
-    const SpaceLedger::ServerSpace share = term_.space_ledger.get_share(server.id);
-    const uint64_t byte_count = server.report.is_full() ? 0 : share.free_bytes;
-    free_bytes[server.domain_index] += byte_count;
-    unreserved_bytes[server.domain_index] +=
-        subtract_saturating(byte_count, share.copy_bytes + share.spare_bytes);
-  }
+  const auto space = CapacityModel(term_, servers_).compute_cluster_space({});
   pb::StatFileSystem::Reply reply;
-  reply.set_capacity_bytes(compute_mirrored_bytes(capacity_bytes, term_.options.mirror_count));
-  reply.set_free_bytes(compute_mirrored_bytes(free_bytes, term_.options.mirror_count));
-  const size_t target_count = count_replacement_targets(domain_indexes, term_.options.mirror_count);
-  const uint64_t usable_bytes = get_usable_bytes(
-      compute_mirrored_bytes(unreserved_bytes, term_.options.mirror_count), target_count);
-  const uint64_t available_bytes = limit_file_size(term_, servers_, usable_bytes);
-  reply.set_reserved_bytes(subtract_saturating(reply.free_bytes(), available_bytes));
+  reply.set_capacity_bytes(space.capacity_bytes);
+  reply.set_free_bytes(space.free_bytes);
+  reply.set_reserved_bytes(space.free_bytes - space.available_bytes);
   reply.set_inode_count(term_.state.inodes.size());
   return reply;
 }

@@ -26,8 +26,6 @@ constexpr Duration kShortageDuration = 2s;
 constexpr Duration kRecallDuration = 1s;
 // A server that is silent for longer no longer counts as a user of a shared file system.
 constexpr Duration kMaxReportAge = 2s;
-// The presumed age of free_bytes in a heartbeat without a SpaceReport.
-constexpr Duration kUnreportedSampleAge = 1s;
 
 std::optional<ReplicaPlacement> find_writable_replica(const Placement& placement, uint32_t stripe,
                                                       ServerId server_id) {
@@ -409,8 +407,7 @@ void SpaceLedger::record_heartbeat(ServerId server_id, const pb::Heartbeat::Requ
                                 ? std::min(request.space().free_inode_count(), kMaxInodeCount)
                                 : kMaxInodeCount;
   server.is_reclaiming = request.space().is_reclaiming();
-  const ClusterTime sample_time =
-      request.has_space() ? request.space().sample_time() : now - kUnreportedSampleAge.count();
+  const ClusterTime sample_time = request.space().sample_time();
   if (server.reclaim_request && server.reclaim_request->reply_time <= sample_time &&
       !server.is_reclaiming) {
     server.reclaimed_time = std::exchange(server.reclaim_request, {})->applied_time;
@@ -563,7 +560,7 @@ void SpaceLedger::update_replica_charges(ServerId server_id) {
       server.copy_bytes += missing_bytes;
       byte_count += missing_bytes;
     } else {
-      // A server of an earlier release does not correct an estimate.
+      // An estimate for a sparse file can exceed all that the server stores.
       byte_count = std::min(byte_count, server.used_bytes);
     }
     if (file->target_count == 0) continue;

@@ -113,6 +113,10 @@ class SpaceLedger {
   // Adds unsized_file_ids to a heartbeat's `reply`, whose space_time must be set.
   void request_replica_sizes(ServerId server_id, pb::Heartbeat::Reply& reply);
 
+  // See RemovalTracker.
+  [[nodiscard]] uint64_t get_unreported_bytes(ServerId id, uint64_t removed_bytes) const {
+    return id < servers_.size() ? servers_[id].removals.get_unreported_bytes(removed_bytes) : 0;
+  }
   // True while the server's `replacement_bytes` or `spare_bytes` may rest on estimates.
   [[nodiscard]] bool has_unsized_files(ServerId id) const;
   [[nodiscard]] bool is_short(ServerId id, ClusterTime now) const {

@@ -277,30 +277,44 @@ Result<pb::GetSpace::Reply> SpaceService::get_space(const Caller& caller,
   return reply;
 }
 
+Status SpaceService::check_registrations() const {
+  if (!servers_.is_awaiting_registrations()) return {};
+  return make_error(ErrorCode::kRetryLater, "data servers have yet to register");
+}
+
+Status SpaceService::check_allocation(const File& file, uint64_t byte_count) {
+  if (byte_count == 0) return {};
+  RETURN_IF_ERROR(check_registrations());
+  if (ledger_.find_file(file.id) != nullptr) spares_.select_spares(file, byte_count);
+  const uint64_t max_bytes = capacity_.compute_growth_bytes(file, /*counts_removals=*/false);
+  if (byte_count <= max_bytes) return {};
+  if (byte_count <= capacity_.compute_growth_bytes(file, /*counts_removals=*/true)) {
+    return make_error(ErrorCode::kRetryLater,
+                      "the data servers have yet to free the space of removed files");
+  }
+  return make_error(ErrorCode::kNoSpace, "the range needs {}, and the servers of file {} have {}",
+                    format_size(byte_count), file.id, format_size(max_bytes));
+}
+
+Result<CapacityModel::ClusterSpace> SpaceService::compute_cluster_space(
+    const pb::StripingOptions& striping) const {
+  RETURN_IF_ERROR(check_registrations());
+  return capacity_.compute_cluster_space(striping);
+}
+
 SpaceLedger::ServerSpace SpaceService::get_file_share(ServerId server_id, FileId file_id) const {
   SpaceLedger::ServerSpace share = ledger_.get_share(server_id);
   const pb::SpaceReport& report = servers_.get_server(server_id).report.space();
-  if (!report.has_min_disk_free_bytes()) return share;
+  if (report.disks().empty()) return share;
   const uint64_t free_bytes =
       find_file_limit(report, file_id).value_or(report.min_disk_free_bytes());
-  if (!report.disks().empty()) {
-    // What the server has yet to assign to a disk may go to any.
-    const SpaceLedger::ServerSpace& server = ledger_.get_server(server_id);
-    const uint64_t unassigned_bytes =
-        subtract_saturating(server.replacement_bytes + server.spare_bytes,
-                            report.reserved_bytes()) +
-        subtract_saturating(server.copy_bytes, server.reported_copy_bytes) / report.disks_size();
-    share.disk_limit_bytes = std::min(subtract_saturating(free_bytes, unassigned_bytes),
-                                      ledger_.get_max_growth_bytes(server_id, file_id));
-    return share;
-  }
-  // On a server of an earlier release, each disk keeps its share for copies and replacements.
-  if (free_bytes >= share.free_bytes) return share;
-  const double fraction = static_cast<double>(free_bytes) / share.free_bytes;
-  share.free_bytes = free_bytes;
-  share.copy_bytes = static_cast<uint64_t>(share.copy_bytes * fraction);
-  share.replacement_bytes = static_cast<uint64_t>(share.replacement_bytes * fraction);
-  share.spare_bytes = static_cast<uint64_t>(share.spare_bytes * fraction);
+  // What the server has yet to assign to a disk may go to any.
+  const SpaceLedger::ServerSpace& server = ledger_.get_server(server_id);
+  const uint64_t unassigned_bytes =
+      subtract_saturating(server.replacement_bytes + server.spare_bytes, report.reserved_bytes()) +
+      subtract_saturating(server.copy_bytes, server.reported_copy_bytes) / report.disks_size();
+  share.disk_limit_bytes = std::min(subtract_saturating(free_bytes, unassigned_bytes),
+                                    ledger_.get_max_growth_bytes(server_id, file_id));
   return share;
 }
 
@@ -400,7 +414,12 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
     return fmt::format("data server {} is not up, and had too little space", name);
   }
   if (deletion_wait_time) return fmt::format("removed files may hold the space of {}", name);
-  if (!commit_round_.is_running() && commit_round_.get_start_time() < server.last_grant_time) {
+  // The uncommitted writes of a silent client hold their space until a round evicts it.
+  const auto is_silent = [this](const auto& entry) {
+    return term_.state.clients.at(entry.second.client_id).is_silent();
+  };
+  if (!commit_round_.is_running() && (commit_round_.get_start_time() < server.last_grant_time ||
+                                      std::ranges::any_of(grants_, is_silent))) {
     start_commit_round();
   }
   if (commit_round_.is_running()) {

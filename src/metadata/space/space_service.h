@@ -7,6 +7,7 @@
 #include "metadata/quota/pending_deletions.h"
 #include "metadata/servers/update_stream.h"
 #include "metadata/sessions.h"
+#include "metadata/space/capacity_model.h"
 #include "metadata/space/commit_round.h"
 #include "metadata/space/space_ledger.h"
 #include "metadata/space/spare_selector.h"
@@ -27,6 +28,11 @@ class SpaceService {
                const PendingDeletions& pending_deletions);
 
   Result<pb::GetSpace::Reply> get_space(const Caller& caller, const pb::GetSpace::Request& request);
+  // Fails with kNoSpace unless `file` can grow by `byte_count` now. It reserves nothing.
+  Status check_allocation(const File& file, uint64_t byte_count);
+  // See CapacityModel.
+  [[nodiscard]] Result<CapacityModel::ClusterSpace> compute_cluster_space(
+      const pb::StripingOptions& striping) const;
 
   // Called before the handler of a request that carries space accounting.
   void process_request(const Caller& caller, const pb::LayoutCommit::Request& request);
@@ -52,6 +58,7 @@ class SpaceService {
     std::optional<LocalTime> deletion_wait_time;
   };
 
+  [[nodiscard]] Status check_registrations() const;
   void presume_grants();
   void handle_effects(const Effects& effects);
   LayoutGrant& set_grant(const Layout& layout, pb::SpaceAmount amount, uint64_t max_stored_bytes);
@@ -98,6 +105,7 @@ class SpaceService {
   size_t presumed_count_ = 0;
   ClusterTime next_recall_time_ = 0;
   SpareSelector spares_{term_, servers_};
+  CapacityModel capacity_{term_, servers_};
   CommitRound commit_round_{term_, sessions_};
 };
 

@@ -428,7 +428,9 @@ TEST_P(SpaceTest, SpaceOfCrashedClientReturns) {
   if (simulator.get_random().draw_boolean()) fail_over();
   simulator.run_for(cluster.get_options().metadata.lease + 8s);
   Writer& writer = open_writer("/file");
-  EXPECT_THAT(simulator.run_task(write_bytes(writer, 0, kClusterBytes / 2), 5s), is_ok());
+  // The silent client is evicted once this write has waited a lease for its space.
+  const Duration timeout = cluster.get_options().metadata.lease + 8s + 5s;
+  EXPECT_THAT(simulator.run_task(write_bytes(writer, 0, kClusterBytes / 2), timeout), is_ok());
   expect_saved(writer);
 }
 
