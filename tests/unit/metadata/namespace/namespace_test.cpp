@@ -131,7 +131,8 @@ TEST_F(NamespaceTest, LimitsExtendedAttributes) {
   };
   EXPECT_EQ(set_value(other_, "user.a", 1), ErrorCode::kAccessDenied);
   EXPECT_EQ(set_value(owner_, "trusted.a", 1), ErrorCode::kNotPermitted);
-  EXPECT_EQ(set_value(owner_, "system.posix_acl_access", 1), ErrorCode::kNotSupported);
+  EXPECT_EQ(set_value(owner_, "system.nfs4_acl", 1), ErrorCode::kNotSupported);
+  EXPECT_EQ(set_value(owner_, "system.posix_acl_access", 1), ErrorCode::kInvalidArgument);
   EXPECT_EQ(set_value(owner_, "user.a", 64 * kKiB + 1), ErrorCode::kNoSpace);
   for (const char* name : {"user.a", "user.b", "user.c"}) {
     EXPECT_EQ(set_value(owner_, name, 64 * kKiB), std::nullopt);
