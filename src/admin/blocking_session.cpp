@@ -40,8 +40,10 @@ Result<std::unique_ptr<BlockingFile>> BlockingSession::open_file(const ClusterPa
   return std::make_unique<BlockingFile>(context_, std::move(file), path.text);
 }
 
-Result<pb::Attributes> BlockingSession::get_attributes(const ClusterPath& path) {
+Result<pb::Attributes> BlockingSession::get_attributes(const ClusterPath& path,
+                                                       bool checks_rewrite) {
   pb::Stat::Request request;
+  request.set_checks_rewrite(checks_rewrite);
   *request.mutable_location() = path.location;
   ASSIGN_OR_RETURN(const auto reply, call(path.text, request));
   return reply.attributes();

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "admin/cluster_path.h"
-#include "client/read/suspect_holes.h"
 #include "client/session/context.h"
+#include "client/session/session.h"
 
 namespace leasefs::admin {
 
@@ -38,9 +38,6 @@ class BlockingFile {
   Result<std::optional<uint64_t>> seek(uint64_t offset, client::SeekTarget target) {
     return run_task(file_->seek(offset, target));
   }
-  Result<bool> has_holes_and_unreported_loss() {
-    return run_task(client::has_holes_and_unreported_loss(*file_, get_attributes()));
-  }
   Status sync() { return run_task(file_->sync()); }
   Status truncate(uint64_t size) { return run_task(file_->truncate(size, /*grow_only=*/false)); }
   Status close() { return run_task(file_->close()); }
@@ -73,7 +70,7 @@ class BlockingSession {
   Result<std::unique_ptr<BlockingFile>> open_file(const ClusterPath& path,
                                                   pb::Open::Request request,
                                                   client::OpenOptions options = {});
-  Result<pb::Attributes> get_attributes(const ClusterPath& path);
+  Result<pb::Attributes> get_attributes(const ClusterPath& path, bool checks_rewrite = false);
   // Returns all entries, in name order.
   Result<std::vector<pb::DirectoryEntry>> list_directory(const ClusterPath& path);
   Status make_directory(const ClusterPath& path, uint32_t mode, uint32_t umask = 0,

@@ -241,12 +241,19 @@ Result<TransferResult> download_file(BlockingSession& session, const ClusterPath
                       "`leasefs accept-loss` first",
                       remote_path.text);
   }
-  ASSIGN_OR_RETURN(const bool has_suspect_holes, file->has_holes_and_unreported_loss());
-  if (has_suspect_holes) {
-    return make_error(ErrorCode::kDataLost,
-                      "the holes in {} may be the lost writes of a crashed client; to copy them as "
-                      "zeros, run `leasefs accept-loss` first",
-                      remote_path.text);
+  // As a rename, the copy must not put lost writes in the place of a good file.
+  std::error_code error;
+  if (attributes.may_be_incomplete() && local_path != "-" &&
+      std::filesystem::is_regular_file(local_path, error)) {
+    ASSIGN_OR_RETURN(const auto current, session.get_attributes(remote_path, true));
+    ASSIGN_OR_RETURN(const auto hole_offset, file->seek(0, client::SeekTarget::kHole));
+    if (current.may_be_incomplete() &&
+        (current.hole_bytes() > 0 || hole_offset.value_or(kMaxFileSize) < attributes.size())) {
+      return make_error(ErrorCode::kDataLost,
+                        "{} may be incomplete and has holes, so it does not replace {}; copy it to "
+                        "another name, or run `leasefs accept-loss` first",
+                        remote_path.text, local_path);
+    }
   }
   const mode_t mode = compute_mode_without_acl(get_access_acl(attributes));
   ASSIGN_OR_RETURN(const auto destination, LocalDestination::open(local_path, mode));

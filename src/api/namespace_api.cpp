@@ -62,7 +62,9 @@ int leasefs_lstat(leasefs_client* client, const char* path, leasefs_attributes* 
 int leasefs_is_incomplete(leasefs_client* client, const char* path) {
   const ErrnoGuard errno_guard;
   pb::Stat::Reply reply;
-  RETURN_IF_NEGATIVE(call_on_path<pb::Stat>(client, path, true, {}, &reply));
+  pb::Stat::Request request;
+  request.set_checks_rewrite(true);
+  RETURN_IF_NEGATIVE(call_on_path<pb::Stat>(client, path, true, std::move(request), &reply));
   return reply.attributes().is_incomplete() ? 1 : 0;
 }
 

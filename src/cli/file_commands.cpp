@@ -12,7 +12,7 @@
 #include "admin/stored_size.h"
 #include "admin/transfer.h"
 #include "admin/tree_walk.h"
-#include "cli/cluster_connection.h"
+#include "cli/inspected_path.h"
 #include "protocol/file_usage.h"
 
 namespace leasefs::cli {
@@ -205,9 +205,10 @@ Result<std::optional<admin::StoredSizeReader>> create_stored_size_reader(
 }
 
 Status stat_path(ClusterConnection& cluster, const FileOptions& options) {
-  ASSIGN_OR_RETURN(const auto path, cluster.resolve_path(options.path, FinalSymlink::kKeep));
-  ASSIGN_OR_RETURN(auto* session, cluster.get_session());
-  ASSIGN_OR_RETURN(const auto attributes, session->get_attributes(path));
+  ASSIGN_OR_RETURN(const auto entry,
+                   InspectedPath::resolve(cluster, options.path, FinalSymlink::kKeep));
+  const admin::ClusterPath& path = entry.get_path();
+  ASSIGN_OR_RETURN(const auto attributes, entry.fetch_attributes());
   Json result{{"path", path.text}, {"file_id", attributes.file_id()}};
   result.update(describe_entry(attributes, "path", path.text));
   result["change_time"] = format_time(attributes.change_time_ns());
@@ -231,19 +232,42 @@ Status stat_path(ClusterConnection& cluster, const FileOptions& options) {
   return {};
 }
 
+// An error does not end the walk, because a tree may have files of other users.
+Status accept_tree_losses(ClusterConnection& cluster, const InspectedPath& root) {
+  Json accepted_paths = Json::array();
+  std::vector<Error> errors;
+  const auto add_error = [&](const std::string& /*path*/, const Error& error) -> Status {
+    if (error.code == ErrorCode::kTimeout) return tl::unexpected(error);
+    errors.push_back(error);
+    return {};
+  };
+  const auto accept_entry = [&](const admin::ClusterPath& path, const pb::Attributes& attributes,
+                                size_t /*depth*/) -> Status {
+    if (!attributes.is_incomplete() && !attributes.may_be_incomplete()) return {};
+    const Status status = root.accept_loss(path);
+    if (status) accepted_paths.push_back(path.text);
+    return status || admin::is_file_gone(status) ? Status() : add_error(path.text, status.error());
+  };
+  RETURN_IF_ERROR(root.walk_tree(accept_entry, add_error));
+  cluster.print_result({{"path", root.get_path().text}, {"accepted_paths", accepted_paths}});
+  if (errors.empty()) return {};
+  return make_error(errors.front().code, "{} files or directories were skipped; the first: {}",
+                    errors.size(), errors.front().message);
+}
+
 Status accept_loss(ClusterConnection& cluster, const FileOptions& options) {
-  ASSIGN_OR_RETURN(const auto path, cluster.resolve_path(options.path, FinalSymlink::kFollow));
-  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
-  ASSIGN_OR_RETURN(const auto reply,
-                   admin::add_error_subject(path.text, admin_client->accept_loss(path.location)));
-  Json ranges = Json::array();
-  for (const pb::Range& range : reply.lost_ranges()) {
-    ranges.push_back({{"offset", range.offset()}, {"end", range.end()}});
+  ASSIGN_OR_RETURN(const auto entry,
+                   InspectedPath::resolve(cluster, options.path, FinalSymlink::kFollow));
+  if (options.is_recursive) return accept_tree_losses(cluster, entry);
+  ASSIGN_OR_RETURN(const auto attributes, entry.fetch_attributes());
+  if (S_ISDIR(attributes.mode())) {
+    return make_error(ErrorCode::kIsDirectory, "{} is a directory; -r accepts the losses below it",
+                      entry.get_path().text);
   }
-  cluster.print_result({{"path", path.text},
-                        {"was_incomplete", !ranges.empty()},
-                        {"lost_ranges", ranges},
-                        {"had_unreported_loss", reply.had_unreported_loss()}});
+  RETURN_IF_ERROR(entry.accept_loss(entry.get_path()));
+  cluster.print_result({{"path", entry.get_path().text},
+                        {"was_incomplete", attributes.is_incomplete()},
+                        {"had_unreported_loss", attributes.may_be_incomplete()}});
   return {};
 }
 
@@ -256,8 +280,8 @@ Status report_usage(ClusterConnection& cluster, const FileOptions& options) {
     uint64_t stored_bytes = 0;
   };
   ASSIGN_OR_RETURN(const auto argument, select_default_path(options.listed_path));
-  ASSIGN_OR_RETURN(auto root, cluster.resolve_path(argument, FinalSymlink::kFollow));
-  root.text = admin::strip_trailing_slashes(root.text);
+  ASSIGN_OR_RETURN(const auto root,
+                   InspectedPath::resolve(cluster, argument, FinalSymlink::kFollow));
   ASSIGN_OR_RETURN(auto reader, create_stored_size_reader(cluster, options));
   const auto describe_usage = [](const Usage& usage) {
     Json row{{"size_bytes", usage.byte_count}};
@@ -266,7 +290,6 @@ Status report_usage(ClusterConnection& cluster, const FileOptions& options) {
     row["file_count"] = usage.file_count;
     return row;
   };
-  ASSIGN_OR_RETURN(auto* session, cluster.get_session());
   std::vector<Usage> totals(1);  // By depth, of the entries that were visited and not yet summed.
   std::set<FileId> linked_files;
   Json rows = Json::array();
@@ -302,7 +325,7 @@ Status report_usage(ClusterConnection& cluster, const FileOptions& options) {
     errors.push_back(error.message);
     return {};
   };
-  RETURN_IF_ERROR(admin::walk_tree(*session, root, add_entry, add_error));
+  RETURN_IF_ERROR(root.walk_tree(add_entry, add_error));
   Json result = describe_usage(totals[0]);
   result["directories"] = rows;
   cluster.print_result(result);
@@ -434,9 +457,11 @@ void add_file_commands(CLI::App& app) {
 
   auto accept = add_client_command(
       app, "accept-loss",
-      "Clear the mark of an incomplete file; lost bytes then read as zeros or older bytes",
+      "Clear is_incomplete and may_be_incomplete; lost bytes then read as zeros or older bytes",
       accept_loss);
   accept.command.add_option("PATH", accept.options.path, "File that you own")->required();
+  accept.command.add_flag("-r,--recursive", accept.options.is_recursive,
+                          "For all files below the directory PATH");
 
   auto du = add_client_command(app, "du", "Sum the file sizes of each directory", report_usage);
   du.command.add_option("PATH", du.options.listed_path,

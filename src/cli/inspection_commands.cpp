@@ -2,7 +2,7 @@
 #include <absl/strings/ascii.h>
 
 #include "admin/consistency_check.h"
-#include "cli/cluster_connection.h"
+#include "cli/inspected_path.h"
 #include "cli/status_description.h"
 #include "protocol/placement.h"
 
@@ -102,12 +102,12 @@ Json describe_holder(const pb::LayoutHolder& holder) {
 }
 
 Status show_layout(ClusterConnection& cluster, const InspectionOptions& options) {
-  ASSIGN_OR_RETURN(const auto path, cluster.resolve_path(options.path, FinalSymlink::kFollow));
-  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
-  ASSIGN_OR_RETURN(const auto layout, admin::add_error_subject(
-                                          path.text, admin_client->describe_layout(path.location)));
+  ASSIGN_OR_RETURN(const auto entry,
+                   InspectedPath::resolve(cluster, options.path, FinalSymlink::kFollow));
+  const admin::ClusterPath& path = entry.get_path();
+  ASSIGN_OR_RETURN(const auto layout, entry.fetch_layout());
   ASSIGN_OR_RETURN(const Placement placement, decode_placement(layout.placement()));
-  ASSIGN_OR_RETURN(const auto server_map, admin_client->call<pb::GetServers>({}));
+  ASSIGN_OR_RETURN(const auto server_map, entry.fetch_server_names());
   Json holders = Json::array();
   for (const auto& holder : layout.holders()) holders.push_back(describe_holder(holder));
   cluster.print_result({{"path", path.text},

@@ -70,8 +70,7 @@ class RunningDataServer final : public DataServer {
       finish_startup(std::move(status));
       co_return;
     }
-    control_loop_.emplace(context_, router_, disk_manager_, notice_relay_, expiry_verifier_,
-                          std::move(address),
+    control_loop_.emplace(context_, router_, disk_manager_, expiry_verifier_, std::move(address),
                           [this](Status status) { finish_startup(std::move(status)); });
   }
 
@@ -89,7 +88,6 @@ class RunningDataServer final : public DataServer {
   std::optional<rpc::Server> rpc_server_{std::in_place, context_.runtime, *dispatcher_};
   ExpiryVerifier expiry_verifier_{context_};
   ClientService client_service_{context_, router_, expiry_verifier_, *dispatcher_};
-  NoticeRelay notice_relay_{context_, router_, disk_manager_, *dispatcher_};
   CopySource copy_source_{context_, router_, *dispatcher_};
   std::optional<ControlLoop> control_loop_;
   TaskScope scope_;

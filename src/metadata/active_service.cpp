@@ -185,10 +185,10 @@ void ActiveService::add_handlers() {
   add_handler<pb::Stat>(kDurableRead, attributes_, &AttributeService::stat_inode);
   add_handler<pb::StatPath>(kDurableRead, paths_, &PathService::stat_path);
   add_handler<pb::SetAttributes>(kNewWork, attributes_, &AttributeService::set_attributes);
-  add_handler<pb::GetExtendedAttributes>(kNewWork, command_attributes_,
-                                         &CommandAttributes::get_attribute);
-  add_handler<pb::SetExtendedAttribute>(kNewWork, command_attributes_,
-                                        &CommandAttributes::set_attribute);
+  add_handler<pb::GetExtendedAttributes>(kNewWork, inspection_attributes_,
+                                         &InspectionAttributes::get_attribute);
+  add_handler<pb::SetExtendedAttribute>(kNewWork, inspection_attributes_,
+                                        &InspectionAttributes::set_attribute);
   add_handler<pb::MakeNode>(kNewWork, names_, &NamespaceService::make_node);
   add_handler<pb::Link>(kNewWork, names_, &NamespaceService::link_inode);
   add_handler<pb::Remove>(kNewWork, names_, &NamespaceService::remove_name);
@@ -227,7 +227,6 @@ void ActiveService::add_handlers() {
 
   add_handler<pb::Register>(kServer, control_, &ControlService::register_server);
   add_handler<pb::Heartbeat>(kServer, control_, &ControlService::process_heartbeat);
-  add_handler<pb::ForwardNotices>(kServer, layouts_, &LayoutService::record_notices);
 
   add_handler<pb::GetServers>(kAnyPeer, status_, &StatusService::get_servers);
   add_handler<pb::GetStatus>(kAnyPeer, status_, &StatusService::get_status);

@@ -4,6 +4,7 @@
 #include "metadata/activity/activity_service.h"
 #include "metadata/command_attributes.h"
 #include "metadata/command_order.h"
+#include "metadata/inspection_attributes.h"
 #include "metadata/key_service.h"
 #include "metadata/layout/abort_flusher.h"
 #include "metadata/layout/commit_service.h"
@@ -89,15 +90,18 @@ class ActiveService {
   Repair repair_{term_, servers_, tracker_};
   Rebalancer rebalancer_{term_, servers_, repair_};
 
+  RewriteChecker rewrites_{term_, servers_};
+
   ActivityService activity_{term_};
   LeaseService leases_{term_, sessions_, grace_, recalls_, encoder_, servers_};
   NamespaceService names_{term_, sessions_, servers_, directory_leases_};
   PathService paths_{term_, sessions_, encoder_, directory_leases_};
-  AttributeService attributes_{term_, sessions_, servers_, conflict_queue_, directory_leases_};
-  IncompleteFileService incomplete_files_{term_, sessions_, recalls_, names_};
+  AttributeService attributes_{term_,           sessions_,         servers_,
+                               conflict_queue_, directory_leases_, rewrites_};
+  IncompleteFileService incomplete_files_{term_, sessions_, recalls_, names_, rewrites_};
   LockService locks_{term_, sessions_};
-  LayoutService layouts_{term_,           sessions_, servers_, grace_,
-                         conflict_queue_, encoder_,  repair_,  directory_leases_};
+  LayoutService layouts_{term_,    sessions_, servers_,          grace_,   conflict_queue_,
+                         encoder_, repair_,   directory_leases_, rewrites_};
   CommitService commits_{term_, sessions_, servers_, encoder_};
   PendingDeletions pending_deletions_{term_, grace_};
   SpaceService space_{term_, sessions_, servers_, updates_, repair_, pending_deletions_};
@@ -111,6 +115,8 @@ class ActiveService {
   ControlService control_{term_, servers_, fences_, tracker_, updates_, repair_};
   StatusService status_{term_,   sessions_, servers_, grace_,
                         leases_, tracker_,  repair_,  rebalancer_};
+  InspectionAttributes inspection_attributes_{term_,  command_attributes_, attributes_,
+                                              names_, incomplete_files_,   status_};
   OperatorService operations_{term_, servers_, fences_, conflict_queue_, leases_, repair_, grace_};
   TaskScope scope_;
 };

@@ -9,7 +9,7 @@ CommandOrder::CommandOrder(Term& term)
     : term_(term), loss_time_(term.get_time()), change_times_(kSlotCount, term.get_time()) {
   term.add_preparer([this](const stored::Record& record) {
     for (const stored::Mutation& mutation : record.mutations()) {
-      if (!mutation.set_lost_ranges().ranges().empty()) loss_time_ = term_.get_time();
+      if (mutation.has_add_loss()) loss_time_ = term_.get_time();
     }
   });
   term.add_observer([this](const Effects& effects) {

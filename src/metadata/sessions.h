@@ -31,6 +31,9 @@ struct ClientSession {
   rpc::ChannelPointer channel;  // Null until the client has sent CONNECT in this term.
   uint64_t connection_number = 0;
   ClusterTime ticket_expiry = 0;
+  // The id counter when `channel` was found closed, or 0. A job that is requeued at once after a
+  // crash has higher layout ids.
+  uint64_t disconnect_next_id = 0;
 
   uint64_t completed_below = 0;
   // Requests on `channel` without a journaled outcome: still running (nullopt), or failed.

@@ -74,23 +74,6 @@ void RangeSet::fill_shortest_gaps(size_t max_count) {
   ranges_.push_back({offset, previous.back().end});
 }
 
-void RangeSet::remove_shortest_ranges(size_t max_count) {
-  if (ranges_.size() <= max_count) return;
-  const auto kept_indices = select_longest(ranges_.size(), max_count, [&](size_t index) {
-    return ranges_[index].end - ranges_[index].offset;
-  });
-  const std::vector<ByteRange> previous = std::exchange(ranges_, {});
-  for (const size_t index : kept_indices) ranges_.push_back(previous[index]);
-}
-
-std::string RangeSet::format_ranges() const {
-  std::string text;
-  for (const ByteRange range : ranges_) {
-    text += fmt::format("{}{}-{}", text.empty() ? "" : ",", range.offset, range.end);
-  }
-  return text;
-}
-
 RangeSet RangeSet::intersect(ByteRange range) const {
   RangeSet result;
   for (auto position = std::ranges::upper_bound(ranges_, range.offset, {}, &ByteRange::end);

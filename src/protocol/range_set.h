@@ -8,9 +8,6 @@
 
 namespace leasefs {
 
-// A file has at most this many lost ranges, and a request lists at most this many.
-inline constexpr size_t kMaxLostRangeCount = 128;
-
 class RangeSet {
  public:
   using Messages = google::protobuf::RepeatedPtrField<pb::Range>;
@@ -26,12 +23,8 @@ class RangeSet {
   void remove_range(ByteRange range);
   // Fills the shortest gaps until at most `max_count` ranges remain. The result is a superset.
   void fill_shortest_gaps(size_t max_count);
-  // Removes the shortest ranges until at most `max_count` remain. The result is a subset.
-  void remove_shortest_ranges(size_t max_count);
 
   [[nodiscard]] RangeSet intersect(ByteRange range) const;
-  // Such as "0-4096,8192-9000". Each end is exclusive.
-  [[nodiscard]] std::string format_ranges() const;
   [[nodiscard]] bool is_empty() const { return ranges_.empty(); }
   // Sorted, not empty, and neither overlapping nor adjacent.
   [[nodiscard]] const std::vector<ByteRange>& get_ranges() const { return ranges_; }

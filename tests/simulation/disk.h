@@ -43,9 +43,6 @@ class SimulatedDisk : public Disk {
   // Returns the files as the process sees them now.
   [[nodiscard]] Snapshot take_snapshot() const;
   [[nodiscard]] uint64_t get_used_bytes() const;
-  [[nodiscard]] uint64_t get_used_bytes_without(const std::string& name) const {
-    return get_used_bytes() - (has_file(name) ? directory_.at(name)->get_size() : 0);
-  }
   [[nodiscard]] bool has_file(const std::string& name) const { return directory_.contains(name); }
   [[nodiscard]] bool has_operations() const { return !operations_.empty(); }
   // `offset` must lie in a written block of the file `name`.

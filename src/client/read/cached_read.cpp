@@ -17,7 +17,7 @@ std::optional<ReadPiece> select_cached_part(const Layout& layout, ReadPiece piec
   const FileView& view = layout.get_view();
   const uint64_t capacity = layout.get_lease()->get_data_cache().get_capacity();
   if (capacity == 0 || piece.offset >= view.get_size() || view.has_observed_later_version() ||
-      !view.get_lost_ranges().is_empty() ||
+      view.is_incomplete() ||
       (view.get_size() > capacity / kCapacityToFileSizeRatio &&
        piece.destination.size() > kMaxShortReadSize)) {
     return std::nullopt;

@@ -35,8 +35,7 @@ Task<Status> fetch_stripe_map(Layout& layout, uint32_t stripe, uint64_t offset,
 
 Task<Result<HoleFinder::Map>> HoleFinder::fetch_map(uint64_t offset) {
   Map map{layout_.get_view().get_generation(), {offset, kMaxFileSize}};
-  // A reader that skipped lost bytes would take them for zeros.
-  std::vector<ByteRange> ranges = layout_.get_view().get_lost_ranges().get_ranges();
+  std::vector<ByteRange> ranges;
   TaskGroup tasks(layout_.get_runtime(), kMaxRunningRequestCount);
   const size_t stripe_count = layout_.get_placement()->stripes.size();
   for (uint32_t stripe = 0; stripe < stripe_count; ++stripe) {
@@ -51,6 +50,8 @@ Task<Result<std::optional<uint64_t>>> HoleFinder::seek(uint64_t offset, SeekTarg
   const FileView& view = layout_.get_view();
   const uint64_t size = view.get_size();
   if (offset >= size) co_return std::nullopt;
+  // A reader that skipped the holes of an incomplete file would take them for zeros.
+  if (view.is_incomplete()) co_return target == SeekTarget::kData ? offset : size;
   while (offset < size) {
     if (map_.generation != view.get_generation() || !map_.range.overlaps({offset, offset + 1})) {
       CO_ASSIGN_OR_RETURN(map_, co_await fetch_map(offset));

@@ -4,28 +4,18 @@ namespace leasefs::client {
 namespace {
 
 auto make_loss_error(const Layout& layout, uint64_t offset) {
-  return make_error(ErrorCode::kDataLost,
-                    "file {} is incomplete: a write at offset {} was lost; `leasefs accept-loss` "
-                    "makes it read as the older bytes, or zeros",
-                    layout.get_file_id(), offset);
+  return make_error(
+      ErrorCode::kDataLost,
+      "file {} is incomplete: a write at offset {} may have been lost; `leasefs accept-loss` "
+      "makes it read as the older bytes, or zeros",
+      layout.get_file_id(), offset);
 }
 
 }  // namespace
 
 uint64_t find_first_lost_offset(const StripeRead& read, const pb::Read::Reply* reply) {
-  const pb::Read::Request& request = read.request;
-  if (request.lost_ranges().empty()) return kMaxFileSize;
-  if (reply != nullptr && reply->has_first_lost_offset()) return reply->first_lost_offset();
-  // Without the server's report, every byte may be a hole.
-  const RangeSet lost_ranges = RangeSet::decode_ranges(request.lost_ranges());
-  uint64_t first_offset = kMaxFileSize;
-  for (int index = 0; index < request.offsets_size(); ++index) {
-    const uint64_t offset = request.offsets(index);
-    const RangeSet overlap = lost_ranges.intersect({offset, offset + request.lengths(index)});
-    if (overlap.is_empty()) continue;
-    first_offset = std::min(first_offset, overlap.get_ranges().front().offset);
-  }
-  return first_offset;
+  if (!read.request.has_loss()) return kMaxFileSize;
+  return reply != nullptr ? reply->first_lost_offset() : read.range.offset;
 }
 
 Result<uint64_t> count_readable_bytes(const Layout& layout, std::span<const ReadPiece> pieces,
@@ -36,16 +26,15 @@ Result<uint64_t> count_readable_bytes(const Layout& layout, std::span<const Read
       return make_loss_error(layout, offset);
     return std::min(offset - pieces.front().offset, plan.get_byte_count());
   }
-  const RangeSet& lost_ranges = layout.get_view().get_lost_ranges();
+  const uint64_t lost_end = layout.get_view().get_loss().lost_end();
   for (const ReadPiece& piece : pieces) {
-    if (lost_ranges.is_empty() || piece.offset >= kMaxFileSize || piece.destination.empty() ||
+    if (lost_end <= std::max(piece.offset, file_size) || piece.destination.empty() ||
         piece.offset + piece.destination.size() <= file_size) {
       continue;
     }
     // The caller reads again after a short count, and must not take the result for the end.
     if (pieces.size() == 1 && piece.may_stop_at_lost_byte && piece.offset < file_size) continue;
-    const RangeSet tail = lost_ranges.intersect({std::max(piece.offset, file_size), kMaxFileSize});
-    if (!tail.is_empty()) return make_loss_error(layout, tail.get_ranges().front().offset);
+    return make_loss_error(layout, std::max(piece.offset, file_size));
   }
   return plan.get_byte_count();
 }

@@ -1,6 +1,5 @@
-// Keeps a read from returning lost writes as zeros, as older bytes or as the end of the file. A
-// byte is lost if it is in one of the file's lost ranges and no committed write covers it, or if a
-// lost write outranks the committed one.
+// Keeps a read of an incomplete file from returning lost writes as zeros, as older bytes or as the
+// end of the file. The data servers find the holes, and the bytes that a lost write outranks.
 #pragma once
 
 #include "client/read/read_plan.h"
@@ -14,7 +13,7 @@ uint64_t find_first_lost_offset(const StripeRead& read, const pb::Read::Reply* r
 
 // Returns the result of a read of `pieces` that has executed `plan` at `file_size`. Fails with
 // kDataLost if a piece has a lost byte, unless it has `may_stop_at_lost_byte` and starts before
-// that byte. From `file_size` on, every byte before the end of the last lost range counts as lost.
+// that byte. From `file_size` on, every byte below the highest lost offset counts as lost.
 Result<uint64_t> count_readable_bytes(const Layout& layout, std::span<const ReadPiece> pieces,
                                       const ReadPlan& plan, uint64_t file_size);
 

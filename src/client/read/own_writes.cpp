@@ -60,7 +60,7 @@ bool OwnWrites::can_serve(std::span<const ReadPiece> pieces) {
   copy_allowance_ = cache_.get_capacity();
   const FileView& view = layout_.get_view();
   if (!is_file_private() || view.get_unseen_end() > 0 || view.has_observed_later_version() ||
-      !view.get_lost_ranges().is_empty()) {
+      view.is_incomplete()) {
     return false;
   }
   discard_outdated_bytes();

@@ -65,7 +65,7 @@ struct ReadAhead::Prefetch {
 };
 
 Task<Result<uint64_t>> ReadAhead::read(ReadPiece piece) {
-  if (!layout_.get_view().get_lost_ranges().is_empty()) {
+  if (layout_.get_view().is_incomplete()) {
     co_return co_await read_pieces(layout_, window_, {&piece, 1});
   }
   const uint64_t generation = layout_.get_view().get_generation();

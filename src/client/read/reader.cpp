@@ -87,14 +87,9 @@ Task<bool> deliver_payload(Runtime& runtime, StripeRead& read, rpc::Response<pb:
 Task<Status> read_stripe(Layout& layout, StripeRead& read) {
   const uint32_t stripe = read.request.stripe();
   const uint64_t min_version = layout.get_view().get_min_version(stripe);
-  layout.get_view()
-      .get_lost_ranges()
-      .intersect(read.range)
-      .encode_ranges(*read.request.mutable_lost_ranges());
-  read.request.clear_lost_writes();
-  for (const pb::LostWrite& write : layout.get_view().get_lost_writes()) {
-    if (decode_range(write.range()).overlaps(read.range)) *read.request.add_lost_writes() = write;
-  }
+  read.request.clear_loss();
+  if (layout.get_view().is_incomplete())
+    *read.request.mutable_loss() = layout.get_view().get_loss();
   if (min_version == 0) {
     read.first_lost_offset = find_first_lost_offset(read, nullptr);
     if (read.destinations.empty()) {

@@ -6,7 +6,6 @@
 #include <optional>
 #include <utility>
 
-#include "protocol/range_set.h"
 #include "protocol/types.pb.h"
 
 namespace leasefs::client {
@@ -19,10 +18,8 @@ class FileView {
 
   [[nodiscard]] uint64_t get_size() const { return view_.size(); }
   [[nodiscard]] uint64_t get_change_count() const { return view_.change_count(); }
-  // Not empty if the file is incomplete.
-  [[nodiscard]] const RangeSet& get_lost_ranges() const { return lost_ranges_; }
-  [[nodiscard]] const auto& get_lost_writes() const { return view_.lost_writes(); }
-  [[nodiscard]] bool has_unreported_loss() const { return view_.has_unreported_loss(); }
+  [[nodiscard]] bool is_incomplete() const { return view_.has_loss(); }
+  [[nodiscard]] const pb::FileLoss& get_loss() const { return view_.loss(); }
   // Changes whenever data that was read earlier may have become outdated for this Session.
   [[nodiscard]] uint64_t get_generation() const { return generation_; }
 
@@ -33,7 +30,6 @@ class FileView {
     absl::erase_if(observed_versions_, [&](const auto& entry) {
       return entry.second <= get_view_version(entry.first);
     });
-    lost_ranges_ = RangeSet::decode_ranges(view_.lost_ranges());
     ++generation_;
   }
 
@@ -84,7 +80,6 @@ class FileView {
 
   uint64_t& close_count_;
   pb::FileView view_;
-  RangeSet lost_ranges_;
   // By stripe, the versions from READ replies that are above those in `view_`.
   absl::flat_hash_map<uint32_t, uint64_t> observed_versions_;
   uint64_t generation_ = 0;

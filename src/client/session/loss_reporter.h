@@ -1,27 +1,34 @@
-// Marks files as incomplete at the metadata server, after their writes were lost.
+// Tells the metadata server of the writes to a file that were lost or refused.
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "client/write/writer.h"
+#include "protocol/range_set.h"
 
 namespace leasefs::client {
 
+// One MARKINCOMPLETE.
+struct LossReport {
+  FileId file_id = 0;
+  pb::MarkIncomplete::Request request;
+  std::vector<LostWrite> writes;  // If it makes the file incomplete.
+};
+
+// Sends each report in the background, over the connection of the layout's lease, which may have
+// expired. Repeats it until a metadata server answers.
 class LossReporter {
  public:
-  // Receives the file's view with the mark.
-  using ReplyCallback = std::function<void(FileId, pb::MarkIncomplete::Reply&)>;
+  using ReplyCallback = std::function<void(LossReport, pb::MarkIncomplete::Reply&)>;
 
   LossReporter(Runtime& runtime, const SessionOptions& options, ReplyCallback on_reply)
       : runtime_(runtime), options_(options), on_reply_(std::move(on_reply)), finished_(runtime) {}
 
-  // Sends MARKINCOMPLETE in the background if `writer` has uncommitted ranges, over the connection
-  // of the layout's lease, which may have expired. Repeats it until a metadata server answers.
+  // Makes the file incomplete if `writer` has uncommitted writes.
   void report_loss(const Layout& layout, const Writer& writer);
-  void report_ranges(const Layout& layout, RangeSet lost_ranges, Stamp last_stamp,
-                     std::span<const pb::LostWrite> lost_writes = {});
-  // The same for a writable layout that the metadata server may have aborted, with nothing lost.
+  // For writes that never got a stamp. Without `is_incomplete`, the file only may be incomplete.
+  void report_unwritten_ranges(const Layout& layout, const RangeSet& ranges, bool is_incomplete);
+  // For a writable layout that the metadata server may have aborted, with nothing lost.
   // If the layout has a reopen callback, removes and invokes that instead.
   void report_no_loss(const Layout& layout);
   // For a File that is still open. It calls report_no_loss() again once it has a new layout, so
@@ -36,11 +43,6 @@ class LossReporter {
   [[nodiscard]] uint64_t get_finished_reopen_count() const { return finished_reopen_count_; }
   // Returns when no reopen is running, or after the operation timeout.
   Task<> wait_until_reopened();
-  // In place of report_loss(): leaves the file with an unreported loss, until later handles have
-  // repeated and committed the uncommitted writes of `writer`.
-  void retain_loss(const Layout& layout, Writer& writer);
-  // Must be called for each new writable handle.
-  void track_repeated_writes(const Layout& layout, Writer& writer);
   [[nodiscard]] bool has_pending_reports() const { return pending_count_ > 0; }
   // Returns when no report is pending. Fails with kTimeout after the operation timeout.
   Task<Status> wait_until_reported() { return wait_for_reports(runtime_.get_time()); }
@@ -50,15 +52,13 @@ class LossReporter {
   Task<> delay_failure() { std::ignore = co_await wait_for_reports(last_loss_time_); }
 
  private:
-  void start_report(const Layout& layout, pb::MarkIncomplete::Request request);
+  void start_report(const Layout& layout, LossReport report);
   Task<Status> wait_for_reports(LocalTime start_time);
-  Task<> send_report(std::shared_ptr<Lease> lease, FileId file_id,
-                     pb::MarkIncomplete::Request request);
+  Task<> send_report(std::shared_ptr<Lease> lease, LossReport report);
 
   Runtime& runtime_;
   const SessionOptions& options_;
   ReplyCallback on_reply_;
-  std::deque<std::shared_ptr<LostTransaction>> retained_losses_;
   std::map<LayoutId, std::function<void()>> reopen_callbacks_;
   uint64_t started_reopen_count_ = 0;
   uint64_t finished_reopen_count_ = 0;

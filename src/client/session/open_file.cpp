@@ -53,6 +53,7 @@ class OpenFile final : public File {
         lock_loss_count_(file_->lock_loss_count),
         write_loss_count_(file_->seen_write_loss_count),
         reopen_mutex_(session.get_runtime(), 1) {
+    reopen_request_.set_first_layout_id(handle_->get_layout().get_id());
     if (options_.lock_owner) file_->has_lost_locks[*options_.lock_owner] = false;
     register_reopen_callback();
   }
@@ -83,7 +84,7 @@ class OpenFile final : public File {
       attributes.clear_hole_bytes();
     }
     attributes.set_change_count(file_->view.get_change_count());
-    attributes.set_is_incomplete(!file_->view.get_lost_ranges().is_empty());
+    attributes.set_is_incomplete(file_->view.is_incomplete());
     return attributes;
   }
 
@@ -98,18 +99,29 @@ class OpenFile final : public File {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
     CO_ASSIGN_OR_RETURN(const ByteRange range, get_hull(pieces));
     ActivityRecorder::Timer timer = start_timer(pb::CALL_WRITE);
+    if (reopen_request_.append()) CO_RETURN_IF_ERROR(co_await end_append());
     Status status = co_await run_on_handle<Status>([&](Handle& handle) {
       if (range.is_empty()) return do_nothing();
       return reopen_request_.read() ? handle.write(pieces, range, return_time)
                                     : handle.get_writer().write(pieces, range, return_time);
     });
-    if (!status) co_return status;
+    if (!status) {
+      // The abort of a layout that has ended reports its loss.
+      const Layout& layout = handle_->get_layout();
+      if (!layout.get_lease()->get_options().marks_lost_writes && layout.get_status() &&
+          !has_error(status, ErrorCode::kInterrupted)) {
+        session_.get_loss_reporter().report_unwritten_ranges(layout, RangeSet({range}), false);
+        if (!has_error(status, ErrorCode::kTimeout)) co_await session_.delay_failure();
+      }
+      co_return status;
+    }
     for (const WritePiece& piece : pieces) timer.add_bytes(piece.bytes.size());
     co_return status;
   }
 
   Task<Result<ReservedStamps>> reserve_stamps(ByteRange range, size_t piece_count) override {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
+    if (reopen_request_.append()) CO_RETURN_IF_ERROR(co_await end_append());
     co_return co_await run_on_handle<Result<ReservedStamps>>([&](Handle& handle) {
       return handle.get_writer().reserve_stamps(range.intersect(kWholeFile), piece_count);
     });
@@ -183,8 +195,7 @@ class OpenFile final : public File {
     file_->seen_write_loss_count = file_->write_loss_count;
     if (write_loss_count_ == file_->write_loss_count) return {};
     write_loss_count_ = file_->write_loss_count;
-    if (file_->view.get_lost_ranges().is_empty() &&
-        !session_.get_loss_reporter().has_pending_reports()) {
+    if (!file_->view.is_incomplete() && !session_.get_loss_reporter().has_pending_reports()) {
       return {};
     }
     return make_error(ErrorCode::kDataLost, "another descriptor has lost writes to file {}",
@@ -252,32 +263,20 @@ class OpenFile final : public File {
   }
 
   Task<Status> report_lost_writes(std::span<const WritePiece> pieces) override {
+    CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
+    CO_RETURN_IF_ERROR(get_hull(pieces));
     RangeSet ranges;
     for (const WritePiece& piece : pieces) {
       ranges.add_range({piece.offset, piece.offset + piece.bytes.size()});
     }
-    return report_lost_ranges(std::move(ranges), /*hides_older_bytes=*/false);
+    co_return co_await report_ranges(handle_, std::move(ranges), /*is_incomplete=*/true);
   }
 
-  Task<Status> report_lost_ranges(RangeSet ranges, bool hides_older_bytes) override {
-    CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
-    if (ranges.is_empty()) co_return Status();
-    const ByteRange range = ranges.get_ranges().front().get_hull(ranges.get_ranges().back());
-    if (range.end > kMaxFileSize) {
-      co_return make_error(ErrorCode::kFileTooLarge, "the lost ranges end at {}, above {}",
-                           range.end, kMaxFileSize);
-    }
-    const Status status = co_await run_on_handle<Status>([&](Handle& handle) {
-      return report_ranges(handle.get_layout(), range, ranges, hides_older_bytes);
-    });
-    const Layout& layout = handle_->get_layout();
-    if (status || is_closed_ || layout.get_ticket().empty()) co_return status;
-    // A handle that has lost writes or locks gets no new layout. The metadata server then takes the
-    // expiry of the old ticket for the time of the writes.
-    LossReporter& reporter = session_.get_loss_reporter();
-    reporter.report_ranges(layout, std::move(ranges), {.time = INT64_MAX});
-    co_await reporter.delay_failure();
-    co_return Status();
+  Task<> report_refused_write(ByteRange range, bool ignores_errors, bool follows_loss) override {
+    // The next holder of a lost lock may have rewritten the file since.
+    const bool is_reopened = follows_loss && previous_handle_ && handle_->get_layout().get_status();
+    std::ignore = co_await report_ranges(is_reopened ? previous_handle_ : handle_,
+                                         RangeSet({range.intersect(kWholeFile)}), ignores_errors);
   }
 
   Task<Status> acquire_layout(ByteRange range, pb::Iomode iomode) override {
@@ -347,7 +346,7 @@ class OpenFile final : public File {
     }
     if (handle_->is_report_deferred()) unreported_handles_.push_back(handle_);
     remove_reopen_callback();
-    handle_ = std::move(opened->handle);
+    previous_handle_ = std::exchange(handle_, std::move(opened->handle));
     register_reopen_callback();
     // The reply to an OPEN whose layout had ended has only the file id.
     if (attributes_.mode() == 0) attributes_ = std::move(opened->attributes);
@@ -396,21 +395,27 @@ class OpenFile final : public File {
     return {session_.get_activity(), label_, kind};
   }
 
-  // The report needs a writable ticket and a stamp, as a write to `hull` would.
-  Task<Status> report_ranges(Layout& layout, ByteRange hull, RangeSet ranges,
-                             bool hides_older_bytes) {
-    Backoff backoff = layout.create_backoff();
-    std::optional<Stamp> stamp;
-    while (!layout.permits(hull, pb::IOMODE_WRITE) || !(stamp = layout.take_stamps(1))) {
-      CO_RETURN_IF_ERROR(co_await layout.request_segment(hull, hull, pb::IOMODE_WRITE, backoff));
-    }
-    std::vector<pb::LostWrite> writes;
-    if (hides_older_bytes) {  // The reporter clips the write to `ranges`.
-      *writes.emplace_back().mutable_range() = encode_range(hull);
-      writes.back().set_stamp(stamp->time);
-    }
-    session_.get_loss_reporter().report_ranges(layout, std::move(ranges), *stamp, writes);
-    co_return co_await session_.get_loss_reporter().wait_until_reported();
+  // If the layout has ended, the metadata server takes that for the time of the writes.
+  Task<Status> report_ranges(std::shared_ptr<Handle> handle, RangeSet ranges, bool is_incomplete) {
+    if (handle->get_layout().get_ticket().empty()) handle = handle_;
+    if (ranges.is_empty()) co_return Status();
+    if (handle->get_layout().get_ticket().empty()) co_return handle->get_layout().get_status();
+    session_.get_loss_reporter().report_unwritten_ranges(handle->get_layout(), ranges,
+                                                         is_incomplete);
+    co_await session_.delay_failure();
+    co_return Status();
+  }
+
+  // From now on, the end of the layout without a close sets may_be_incomplete.
+  Task<Status> end_append() {
+    CO_RETURN_IF_ERROR(co_await run_on_handle<Result<pb::LayoutGet::Reply>>([](Handle& handle) {
+      pb::LayoutGet::Request request;
+      request.set_known_epoch(handle.get_layout().get_epoch());
+      request.set_ends_append(true);
+      return handle.get_layout().call<pb::LayoutGet>(std::move(request));
+    }));
+    reopen_request_.clear_append();
+    co_return Status();
   }
 
   // If writes are lost, returns once the file has its mark.
@@ -421,12 +426,7 @@ class OpenFile final : public File {
       timer.emplace(session_.get_activity(), label_, pb::CALL_COMMIT);
     }
     const Status status = co_await handle->get_writer().commit(mode);
-    if (!status) {
-      co_await session_.get_loss_reporter().delay_failure();
-    } else if (handle->get_writer().get_repeated_writes().has_losses()) {
-      // Another client may rename the file next.
-      std::ignore = co_await session_.get_loss_reporter().wait_until_reported();
-    }
+    if (!status) co_await session_.delay_failure();
     co_return status;
   }
 
@@ -482,6 +482,7 @@ class OpenFile final : public File {
   OpenOptions options_;
   pb::Attributes attributes_;
   std::shared_ptr<Handle> handle_;
+  std::shared_ptr<Handle> previous_handle_;  // That which handle_ has replaced, or null.
   std::vector<std::shared_ptr<Handle>> unreported_handles_;  // Earlier ones, with deferred reports.
   std::shared_ptr<Handle> ended_handle_;  // Its empty report waits for a new layout.
   std::shared_ptr<SharedFile> file_;

@@ -38,8 +38,6 @@ struct AppendOptions {
   std::function<bool()> may_continue;
   // The end of the previous part. Nothing is written if the file ends elsewhere.
   std::optional<uint64_t> required_offset;
-  // The program may have chosen `required_offset`, so the call can replace lost bytes.
-  bool may_be_positional = false;
 };
 
 // The stamps for one later write call, which then loses to every write that has started since.
@@ -130,9 +128,11 @@ class File {
 
   // Marks the file as incomplete, for bytes that the caller has accepted and cannot write.
   virtual Task<Status> report_lost_writes(std::span<const WritePiece> pieces) = 0;
-  // With `hides_older_bytes`, reads of the earlier content of `ranges` fail too, provided that the
-  // handle can get a stamp for them.
-  virtual Task<Status> report_lost_ranges(RangeSet ranges, bool hides_older_bytes) = 0;
+  // Records that a write to `range` was refused. The file becomes incomplete if the caller
+  // `ignores_errors`, and otherwise may be incomplete. With `follows_loss`, the cause is a lost
+  // lock or write, and the refusal counts as part of that loss. Without
+  // SessionOptions::marks_lost_writes, write() calls it by itself.
+  virtual Task<> report_refused_write(ByteRange range, bool ignores_errors, bool follows_loss) = 0;
 
   // Obtains `iomode` on `range` now. The metadata server may recall it at any time.
   virtual Task<Status> acquire_layout(ByteRange range, pb::Iomode iomode) = 0;
@@ -181,7 +181,7 @@ struct SessionOptions {
   // them. The library does not, because its callers choose the commit points and get each error.
   // Commits in the background; see CommitScheduler and journal/commit-by-age.md.
   bool commits_by_age = false;
-  // Marks a file as incomplete when writes to it are lost; see journal/incomplete-mark.md.
+  // Marks a file as incomplete when writes to it are lost; see journal/two-loss-states.md.
   bool marks_lost_writes = false;
 };
 

@@ -74,7 +74,6 @@ Result<std::shared_ptr<Handle>> SessionState::create_handle(const Attempt& attem
   Layout& layout = handle->get_layout();
   if (reply != nullptr) {
     handles_.emplace(layout_id, handle.get());
-    if (is_writable) loss_reporter_.track_repeated_writes(layout, handle->get_writer());
     if (reply->has_space_grant()) {
       handle->get_writer().get_space_grant().set_initial_grant(reply->space_grant());
     }

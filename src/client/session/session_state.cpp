@@ -49,7 +49,13 @@ Result<std::shared_ptr<Lease>> SessionState::get_lease() {
   return lease_;
 }
 
+Task<> SessionState::delay_failure() {
+  co_await loss_reporter_.delay_failure();
+  co_await lost_write_recorder_.wait_until_recorded();
+}
+
 Task<Status> SessionState::disconnect() {
+  co_await lost_write_recorder_.wait_until_recorded();
   is_disconnected_ = true;
   const Status status = co_await lease_->disconnect();
   CO_RETURN_IF_ERROR(co_await loss_reporter_.wait_until_reported());
@@ -136,11 +142,7 @@ void SessionState::retire_handle(Handle& handle) {
   handles_.erase(layout.get_id());
   if (!outstanding_opens_.empty())
     retained_files_.emplace_back(next_open_number_, handle.get_file());
-  if (options_.marks_lost_writes) {
-    loss_reporter_.report_loss(layout, handle.get_writer());
-  } else {
-    loss_reporter_.retain_loss(layout, handle.get_writer());
-  }
+  loss_reporter_.report_loss(layout, handle.get_writer());
   const Error& cause = layout.get_status().error();
   const bool has_lost_writes = !handle.get_writer().get_uncommitted_range().is_empty();
   if (has_lost_writes) ++handle.get_file()->write_loss_count;
@@ -158,16 +160,15 @@ void SessionState::retire_handle(Handle& handle) {
   if (has_lost_writes) {
     spdlog::warn("aborting uncommitted writes to file {}: {}", layout.get_file_id(), cause.message);
     if (!options_.marks_lost_writes) {
-      RangeSet ranges = handle.get_writer().get_uncommitted_ranges();
-      ranges.fill_shortest_gaps(kMaxLostRangeCount);
-      unmarked_layouts_.emplace(layout.get_id(), std::move(ranges));
+      unmarked_layouts_.emplace(layout.get_id(), handle.get_writer().get_uncommitted_range().end);
     }
   }
   scope_.spawn(discard_layout(layout.get_lease(), layout.get_id(), has_lost_writes));
 }
 
-void SessionState::apply_mark(FileId file_id, pb::MarkIncomplete::Reply& reply) const {
-  const auto file = find_file(file_id);
+void SessionState::apply_mark(LossReport report, pb::MarkIncomplete::Reply& reply) {
+  const auto file = find_file(report.file_id);
+  lost_write_recorder_.start_recording(std::move(report), reply);
   if (!file || !reply.has_view()) return;
   file->view.merge_view(*reply.mutable_view());
   for (Handle* handle : std::vector(file->handles)) {
@@ -185,12 +186,10 @@ Task<> SessionState::discard_layout(std::shared_ptr<Lease> lease, LayoutId layou
   request.set_layout_id(layout_id);
   request.set_close(true);
   request.set_abort(has_lost_writes);
-  if (unmarked_layouts_.contains(layout_id)) {
-    request.set_leaves_unreported_loss(true);
-    unmarked_layouts_.at(layout_id).encode_ranges(*request.mutable_lost_ranges());
-  } else if (!loss_reporter_.has_pending_reports()) {
-    request.set_leaves_unreported_loss(false);
-  }
+  const auto unmarked = unmarked_layouts_.find(layout_id);
+  if (unmarked != unmarked_layouts_.end()) request.set_lost_end(unmarked->second);
+  request.set_leaves_unreported_loss(unmarked != unmarked_layouts_.end() ||
+                                     loss_reporter_.has_pending_reports());
   // After a failure, renewals keep listing the layout and it is discarded again.
   const auto reply = co_await lease->call<pb::LayoutCommit>(std::move(request));
   if (reply || Layout::is_revocation(reply.error())) unmarked_layouts_.erase(layout_id);

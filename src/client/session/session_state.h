@@ -5,7 +5,7 @@
 #include "client/session/handle.h"
 #include "client/session/held_locks.h"
 #include "client/session/idle_handles.h"
-#include "client/session/loss_reporter.h"
+#include "client/session/lost_write_recorder.h"
 #include "client/session/unlock_retrier.h"
 
 namespace leasefs::client {
@@ -33,6 +33,9 @@ class SessionState {
   HeldLocks& get_locks() { return locks_; }
   UnlockRetrier& get_unlock_retrier() { return unlock_retrier_; }
   LossReporter& get_loss_reporter() { return loss_reporter_; }
+  // For a call that is about to fail for a loss: waits until it is reported, and briefly until its
+  // exact ranges are recorded.
+  Task<> delay_failure();
   [[nodiscard]] ClientId get_client_id() const { return lease_->get_client_id(); }
   // Returns the current lease, or starts a new one if it has expired. Fails after disconnect().
   Result<std::shared_ptr<Lease>> get_lease();
@@ -102,7 +105,7 @@ class SessionState {
   void handle_expiry(const Lease& lease);
   std::shared_ptr<SharedFile> share_file(FileId file_id);
   void retire_handle(Handle& handle);
-  void apply_mark(FileId file_id, pb::MarkIncomplete::Reply& reply) const;
+  void apply_mark(LossReport report, pb::MarkIncomplete::Reply& reply);
   Task<> discard_layout(std::shared_ptr<Lease> lease, LayoutId layout_id, bool has_lost_writes);
 
   [[nodiscard]] std::shared_ptr<Handle> find_handle(LayoutId layout_id) const;
@@ -127,7 +130,7 @@ class SessionState {
   std::map<LayoutId, Handle*> handles_;  // Those that are not retired.
   std::set<LayoutId> discarding_layouts_;
   // Those whose lost writes leave no mark, until the metadata server has aborted them.
-  std::map<LayoutId, RangeSet> unmarked_layouts_;
+  std::map<LayoutId, uint64_t> unmarked_layouts_;  // With the end of those writes.
   // Layouts that the server mentioned while they had no handle, with next_open_number_ at the time.
   std::map<LayoutId, uint64_t> unknown_layouts_;
   uint64_t next_open_number_ = 0;
@@ -142,6 +145,7 @@ class SessionState {
   UnlockRetrier unlock_retrier_{runtime_, locks_};
   TaskScope scope_;
   IdleHandles idle_handles_{runtime_};
+  LostWriteRecorder lost_write_recorder_{runtime_, *this};
   std::optional<rpc::Dispatcher> dispatcher_;
 };
 

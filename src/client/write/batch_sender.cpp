@@ -94,11 +94,18 @@ Task<> BatchSender::replicate_batch(std::shared_ptr<Transaction> transaction, ui
 
   BatchReplication replication{.batch = *batch};
   replication.request.set_stripe(stripe);
-  *replication.request.mutable_batch() = co_await batch->builder.encode_descriptor(
-      layout_.get_runtime(), {layout_.get_id(), transaction->number, sequence});
-  replication.payload = batch->builder.take_payload();
+  const BatchId id{layout_.get_id(), transaction->number, sequence};
+  if (batch->lost_writes) {
+    *replication.request.mutable_batch() = encode_loss_batch(id, *batch->lost_writes);
+    replication.payload = {Buffer::copy_from(kLossBatchPayload)};
+  } else {
+    *replication.request.mutable_batch() =
+        co_await batch->builder.encode_descriptor(layout_.get_runtime(), id);
+    replication.payload = batch->builder.take_payload();
+  }
   BatchCompressor& compressor = layout_.get_pool().get_compressor();
-  if (compressor.should_compress(replication.payload, layout_.get_placement()->compression)) {
+  if (!batch->lost_writes &&
+      compressor.should_compress(replication.payload, layout_.get_placement()->compression)) {
     co_await compressor.compress_batch(*replication.request.mutable_batch(), replication.payload,
                                        layout_.get_placement()->stripe_unit,
                                        layout_.get_placement()->compression);
@@ -109,15 +116,16 @@ Task<> BatchSender::replicate_batch(std::shared_ptr<Transaction> transaction, ui
   }
   if (!layout_.get_status()) co_return;
 
-  compressor.record_delivery(batch->builder.get_size(), get_total_size(replication.payload),
-                             layout_.get_runtime().get_time() - start_time);
+  if (!batch->lost_writes)
+    compressor.record_delivery(batch->builder.get_size(), get_total_size(replication.payload),
+                               layout_.get_runtime().get_time() - start_time);
   StripeWrites& writes = transaction->stripes.at(stripe);
   for (const Delivery& delivery : replication.deliveries) {
     add_acknowledgement(writes.acknowledgements[delivery.server_id], *delivery.incarnation,
                         delivery.epoch);
   }
   transaction->written_bytes += batch->builder.get_size();
-  transaction->compressed_bytes += get_total_size(replication.payload);
+  if (!batch->lost_writes) transaction->compressed_bytes += get_total_size(replication.payload);
   if (--transaction->unacknowledged_count == 0) drained_.notify_all();
 }
 

@@ -100,11 +100,7 @@ pb::LayoutCommit::Request build_request(const Transaction& transaction,
   request.set_written_bytes(transaction.written_bytes);
   request.set_compressed_bytes(transaction.compressed_bytes);
   request.set_quota_bytes(transaction.quota_bytes);
-  transaction.ranges.get_rewritten().encode_ranges(*request.mutable_rewritten_ranges());
-  request.set_range_checksum(transaction.ranges.get_range_checksum());
-  if (const auto offset = transaction.ranges.find_last_run_offset()) {
-    request.set_last_run_offset(*offset);
-  }
+  request.set_report_id(transaction.report_id);
   for (const auto& [stripe, writes] : transaction.stripes) {
     request.add_stripes(stripe);
     request.add_batch_counts(writes.sealed_count);

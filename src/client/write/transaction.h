@@ -3,13 +3,14 @@
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
 #include <map>
 #include <optional>
 
 #include "client/write/batch_builder.h"
 #include "client/write/space_grant.h"
-#include "client/write/written_ranges.h"
 #include "common/cluster_clock.h"
+#include "protocol/range_set.h"
 #include "protocol/segments.h"
 
 namespace leasefs::client {
@@ -20,6 +21,7 @@ struct PendingBatch {
       : builder(buffer, std::move(seal)), changed(runtime) {}
 
   BatchBuilder builder;
+  std::optional<pb::LostWrites> lost_writes;  // In place of the builder's extents.
   SpaceGrant::Charge space_charge;
   size_t running_copy_count = 0;
   Condition changed;
@@ -41,8 +43,10 @@ struct StripeWrites {
 
 struct Transaction {
   uint64_t number = 0;
-  ByteRange written_range;  // The hull of its extents.
-  WrittenRanges ranges;
+  ByteRange written_range;       // The hull of its extents.
+  RangeSet ranges;               // A superset of its extents, with a bounded number of ranges.
+  std::deque<LostWrite> writes;  // What to report if it is lost, with `marks_lost_writes`.
+  uint64_t report_id = 0;        // See pb::LayoutCommit.
   // Of the acknowledged batches, before and after compression.
   uint64_t written_bytes = 0;
   uint64_t compressed_bytes = 0;

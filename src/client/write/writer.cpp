@@ -11,6 +11,7 @@ constexpr size_t kCopySliceSize = 2 * kMiB;
 constexpr size_t kMinDeferredCopySize = 512;
 // An urgent commit splits only a write call that has been running for this long.
 constexpr Duration kMinTimeBeforeSplit = 100ms;
+constexpr size_t kMaxTrackedRangeCount = 128;  // Of Transaction::ranges.
 constexpr Duration kRecordPollInterval = 200us;
 
 }  // namespace
@@ -156,8 +157,6 @@ Task<Status> Writer::run_call(WriteCall& call) {
     co_await buffer_pieces(call);
   }
   call.space_charges.clear();
-  notice_.record_call(call.pieces, open_->number, call.has_stamp_lease);
-  if (notice_.is_pending()) co_await notice_.wait_for_reply();
   if (!options_.relaxed_ordering && !layout_.is_only_writer()) {
     StampClock& clock = layout_.get_lease()->get_clock();
     if (call.return_time == nullptr) {
@@ -348,12 +347,21 @@ void Writer::reserve_fragment(WriteCall& call, uint64_t offset, std::string_view
     }
   }
   open_->written_range = open_->written_range.get_hull({offset, offset + bytes.size()});
-  open_->ranges.record_write({offset, offset + bytes.size()}, stamp,
-                             layout_.get_lease()->get_options().marks_lost_writes);
-  if (call.appended_piece == nullptr || call.append_options.may_be_positional) {
-    open_->ranges.record_rewrite({offset, offset + bytes.size()}, layout_.get_view());
+  open_->ranges.add_range({offset, offset + bytes.size()});
+  // The slack amortizes the cost of a reduction.
+  if (open_->ranges.get_ranges().size() >= 2 * kMaxTrackedRangeCount) {
+    open_->ranges.fill_shortest_gaps(kMaxTrackedRangeCount);
   }
-  repeated_writes_.record_write({offset, offset + bytes.size()}, open_->number);
+  if (layout_.get_lease()->get_options().marks_lost_writes) {
+    std::deque<LostWrite>& writes = open_->writes;
+    // From `merge_floor` on, no other write lies between two stamps.
+    if (!writes.empty() && writes.back().range.end == offset &&
+        writes.back().stamp >= call.merge_floor && writes.back().stamp <= stamp) {
+      writes.back().range.end += bytes.size();
+    } else {
+      writes.push_back({{offset, offset + bytes.size()}, stamp});
+    }
+  }
   if (batch->builder.is_full()) sender_.send_partial_batch(open_, stripe);
   buffer_.seal_excess_batches();
 }
@@ -367,20 +375,15 @@ ByteRange Writer::get_uncommitted_range() const {
 }
 
 RangeSet Writer::get_uncommitted_ranges() const {
-  RangeSet ranges = committing_ ? committing_->ranges.get_superset() : RangeSet();
-  for (const ByteRange range : open_->ranges.get_superset().get_ranges()) ranges.add_range(range);
+  RangeSet ranges = committing_ ? committing_->ranges : RangeSet();
+  for (const ByteRange range : open_->ranges.get_ranges()) ranges.add_range(range);
   return ranges;
 }
 
-uint64_t Writer::get_uncommitted_checksum() const {
-  return open_->ranges.get_total_checksum() +
-         (committing_ ? committing_->ranges.get_total_checksum() : 0);
-}
-
-std::vector<pb::LostWrite> Writer::list_uncommitted_writes() const {
-  std::vector<pb::LostWrite> writes;
-  if (committing_) committing_->ranges.append_lost_writes(writes);
-  open_->ranges.append_lost_writes(writes);
+std::vector<LostWrite> Writer::list_uncommitted_writes() const {
+  std::vector<LostWrite> writes;
+  if (committing_) writes.assign(committing_->writes.begin(), committing_->writes.end());
+  writes.insert(writes.end(), open_->writes.begin(), open_->writes.end());
   return writes;
 }
 

@@ -3,10 +3,8 @@
 
 #include "client/write/batch_sender.h"
 #include "client/write/commit_scheduler.h"
-#include "client/write/repeated_writes.h"
 #include "client/write/resize_canceller.h"
 #include "client/write/stamp_lease.h"
-#include "client/write/write_notice.h"
 
 namespace leasefs::client {
 
@@ -48,12 +46,14 @@ class Writer {
   Task<> wait_for_appended_record();
   // Commits every write call that has started.
   Task<Status> commit(CommitMode mode = CommitMode::kNormal);
+  // Records the `writes` of a MARKINCOMPLETE on their replicas, and closes the layout.
+  Task<Status> commit_lost_writes(std::span<const LostWrite> writes, uint64_t loss_id,
+                                  uint64_t report_id);
   // Returns once any later write outranks the calls that have their stamps.
   Task<> wait_for_last_stamp();
   // Not before the time at which the last call took its stamps, although a leased stamp may be.
   [[nodiscard]] Stamp get_last_stamp() const { return last_call_time_; }
   StampLease& get_stamp_lease() { return stamp_lease_; }
-  RepeatedWrites& get_repeated_writes() { return repeated_writes_; }
   ResizeCanceller& get_resize_canceller() { return resize_canceller_; }
   SpaceGrant& get_space_grant() { return space_grant_; }
   // Must be called before the only-writer status is returned: the order of the uncommitted writes
@@ -64,12 +64,10 @@ class Writer {
   [[nodiscard]] ByteRange get_uncommitted_range() const;
   // A superset of those writes that is tighter than their hull.
   [[nodiscard]] RangeSet get_uncommitted_ranges() const;
-  // The sum of compute_range_checksum() over them.
-  [[nodiscard]] uint64_t get_uncommitted_checksum() const;
-  // A subset of them. Requires SessionOptions::marks_lost_writes.
-  [[nodiscard]] std::vector<pb::LostWrite> list_uncommitted_writes() const;
+  // The same writes one by one. Requires SessionOptions::marks_lost_writes.
+  [[nodiscard]] std::vector<LostWrite> list_uncommitted_writes() const;
   // True if the next commit() will send a new request.
-  [[nodiscard]] bool has_unsealed_writes() const { return !open_->written_range.is_empty(); }
+  [[nodiscard]] bool has_unsealed_writes() const { return !open_->stripes.empty(); }
   // While this is true, writes may still be saved although the layout has ended.
   [[nodiscard]] bool is_commit_running() const { return is_commit_running_; }
   // Must be called after the placement has changed or the layout has ended.
@@ -109,8 +107,6 @@ class Writer {
   std::shared_ptr<Transaction> open_;        // Receives new writes.
   std::shared_ptr<Transaction> committing_;  // Stays set if its commit fails.
   bool is_commit_running_ = false;
-  RepeatedWrites repeated_writes_;
-  WriteNotice notice_{layout_};
   ResizeCanceller resize_canceller_{layout_};
   StampLease stamp_lease_{layout_};
   Stamp last_stamp_;  // The highest return_stamp of any call.

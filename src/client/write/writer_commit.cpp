@@ -71,6 +71,34 @@ Task<Status> Writer::commit(CommitMode mode) {
   co_return status;
 }
 
+Task<Status> Writer::commit_lost_writes(std::span<const LostWrite> writes, uint64_t loss_id,
+                                        uint64_t report_id) {
+  constexpr size_t kMaxLostWritesPerBatch = 16384;
+  const Striping striping = layout_.get_placement()->get_striping();
+  std::map<uint32_t, std::vector<LostWrite>> writes_by_stripe;
+  for (const LostWrite& write : writes) {
+    const uint64_t first_unit = write.range.offset / striping.stripe_unit;
+    const uint64_t end_unit = std::min(((write.range.end - 1) / striping.stripe_unit) + 1,
+                                       first_unit + striping.stripe_count);
+    for (uint64_t unit = first_unit; unit < end_unit; ++unit) {
+      writes_by_stripe[unit % striping.stripe_count].push_back(write);
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await layout_.acquire_segment(kWholeFile, kWholeFile, pb::IOMODE_WRITE));
+  open_->report_id = report_id;
+  for (const auto& [stripe, stripe_writes] : writes_by_stripe) {
+    for (std::span rest(stripe_writes); !rest.empty();) {
+      const size_t count = std::min(rest.size(), kMaxLostWritesPerBatch);
+      const auto batch = std::make_shared<PendingBatch>(layout_.get_runtime(), buffer_, [] {});
+      batch->lost_writes = encode_lost_writes(loss_id, rest.first(count));
+      open_->stripes[stripe].partial_batch = batch;
+      sender_.send_partial_batch(open_, stripe);
+      rest = rest.subspan(count);
+    }
+  }
+  co_return co_await commit(CommitMode::kClose);
+}
+
 Task<Status> Writer::commit_open_transaction(bool close) {
   std::optional<Pause> pause(std::in_place, *this);
   while (admitted_call_count_ > 0) co_await changed_.wait();
@@ -96,7 +124,6 @@ Task<Status> Writer::commit_open_transaction(bool close) {
     co_return describe_loss();
   }
   space_grant_.get_quota().remove_uncommitted_bytes(committing_->quota_bytes);
-  repeated_writes_.record_commit(committing_->number);
   committing_.reset();
   if (close) layout_.mark_closed();
   co_return Status();

@@ -64,10 +64,10 @@ bool is_log(const DiskEntry& file) {
 }
 
 bool is_temporary(std::string_view name) {
+  if (name.starts_with("write-notices")) return true;  // Only earlier releases use these files.
   if (!name.ends_with(kTemporarySuffix)) return false;
   name.remove_suffix(kTemporarySuffix.size());
   return name == kIdentityName || name == kKeyPoliciesName || name == kServerListName ||
-         name == kWriteNoticesName || name == kReservedNoticesName ||
          name.starts_with(SegmentPool::kSparePrefix) || ReplicaKey::parse_log_name(name);
 }
 

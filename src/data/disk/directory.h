@@ -8,8 +8,6 @@ namespace leasefs::data {
 
 inline constexpr const char* kKeyPoliciesName = "key-policies";
 inline constexpr const char* kServerListName = "servers";
-inline constexpr const char* kWriteNoticesName = "write-notices";
-inline constexpr const char* kReservedNoticesName = "write-notices-reserve";
 
 inline constexpr std::string_view kIdentityName = "identity";
 

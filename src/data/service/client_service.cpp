@@ -358,8 +358,9 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
   CO_RETURN_IF_ERROR(check_record_fences(ticket, *store));
   DiskReadPlan plan = plan_read(*view.index, request);
   pb::Read::Reply reply;
-  if (!request.lost_ranges().empty()) {
-    reply.set_first_lost_offset(find_first_lost_offset(*view.index, ticket, request));
+  if (request.has_loss()) {
+    reply.set_first_lost_offset(find_first_lost_offset(
+        *view.index, store->get_state().get_summary().lost_extents.get(), request));
   }
   if (request.has_map_offset()) {
     *reply.mutable_data_map() = build_data_map(server_.runtime, *view.index, request.map_offset());

@@ -27,12 +27,11 @@ constexpr Duration kScrubPollInterval = 50ms;
 }  // namespace
 
 ControlLoop::ControlLoop(SharedContext& server, DiskRouter& router, DiskManager& disks,
-                         NoticeRelay& notice_relay, ExpiryVerifier& expiry_verifier,
-                         std::string address, std::function<void(Status)> on_startup)
+                         ExpiryVerifier& expiry_verifier, std::string address,
+                         std::function<void(Status)> on_startup)
     : server_(server),
       router_(router),
       disks_(disks),
-      notice_relay_(notice_relay),
       expiry_verifier_(expiry_verifier),
       address_(std::move(address)),
       on_startup_(std::move(on_startup)),
@@ -164,10 +163,8 @@ ControlLoop::Outcome<pb::UpdateReplicas> ControlLoop::handle_update_replicas(
 
 Task<> ControlLoop::run_heartbeats() {
   while (true) {
-    notice_relay_.start_disk_updates();
     if (rpc::ChannelPointer channel = link_->get_channel()) {
       link_->request_probe(kMaxProbeAge);
-      notice_relay_.start_forwarding(channel);
       expiry_verifier_.refresh_peers(channel);
       scope_.spawn(send_heartbeat(std::move(channel)));
     }

@@ -5,7 +5,6 @@
 #include "data/service/disk_manager.h"
 #include "data/service/expiry_verifier.h"
 #include "data/service/key_policy_store.h"
-#include "data/service/notice_relay.h"
 #include "data/service/rewrite_service.h"
 #include "data/service/space_monitor.h"
 
@@ -15,7 +14,7 @@ class ControlLoop {
  public:
   // `on_startup` is invoked when the server starts to serve clients, or is refused for good.
   ControlLoop(SharedContext& server, DiskRouter& router, DiskManager& disks,
-              NoticeRelay& notice_relay, ExpiryVerifier& expiry_verifier, std::string address,
+              ExpiryVerifier& expiry_verifier, std::string address,
               std::function<void(Status)> on_startup);
   ~ControlLoop() { stop_serving(); }
 
@@ -55,7 +54,6 @@ class ControlLoop {
   SharedContext& server_;
   DiskRouter& router_;
   DiskManager& disks_;
-  NoticeRelay& notice_relay_;
   ExpiryVerifier& expiry_verifier_;
   std::string address_;
   std::function<void(Status)> on_startup_;

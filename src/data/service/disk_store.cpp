@@ -48,8 +48,6 @@ Task<Status> DiskStore::load_directory() {
   CO_ASSIGN_OR_RETURN(DirectoryContents contents,
                       co_await open_directory(context_.storage, context_.options.name));
   generation_ = contents.identity.generation();
-  has_notice_file_ = std::ranges::any_of(
-      contents.files, [](const DiskEntry& file) { return file.name == kWriteNoticesName; });
   probe_.set_stored_identity(std::move(contents.identity));
   context_.replicas.add_stored_logs(contents.files);
   co_await context_.storage.refresh_space();

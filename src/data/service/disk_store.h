@@ -60,8 +60,6 @@ class DiskStore {
   [[nodiscard]] const std::string& get_path() const { return path_; }
   // pb::DiskIdentity::generation, as the disk was found.
   [[nodiscard]] uint64_t get_generation() const { return generation_; }
-  // True if the disk was found with the file kWriteNoticesName.
-  [[nodiscard]] bool has_notice_file() const { return has_notice_file_; }
   [[nodiscard]] DiskContext& get_context() { return context_; }
   [[nodiscard]] Storage& get_storage() { return context_.storage; }
   [[nodiscard]] ReplicaTable& get_replicas() { return context_.replicas; }
@@ -78,7 +76,6 @@ class DiskStore {
   std::shared_ptr<Disk> disk_;
   DiskContext context_;
   uint64_t generation_ = 0;
-  bool has_notice_file_ = false;
   bool is_stalled_ = false;
   std::list<RunningWrite*> running_writes_;
   absl::btree_set<ReplicaKey> refused_keys_;  // With writes that the present stall has failed.

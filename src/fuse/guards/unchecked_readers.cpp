@@ -5,9 +5,8 @@
 #include <array>
 #include <csignal>
 
-#include "client/read/suspect_holes.h"
 #include "fuse/operations/operations.h"
-#include "fuse/process/ompio_inspection.h"
+#include "fuse/process/mpi_ranks.h"
 #include "fuse/process/process_inspection.h"
 
 namespace leasefs::fuse {
@@ -32,14 +31,14 @@ pb::Attributes get_known_attributes(const Request& request, const FuseHandle& ha
   return attributes;
 }
 
-}  // namespace
-
 void send_bus_error(pid_t thread_id) {
   // The thread of an abandoned request may have exited, and its id may have been reused.
   if (!ActiveRequest::get_current().is_abandoned()) {
     tgkill(get_process_id(thread_id), thread_id, SIGBUS);
   }
 }
+
+}  // namespace
 
 Status check_reading_open(const Request& request, const pb::Open::Request& message,
                           const pb::Attributes& attributes) {
@@ -51,14 +50,13 @@ Status check_reading_open(const Request& request, const pb::Open::Request& messa
   }
   announce_blocking();
   const pid_t thread_id = request.get_thread_id();
-  if (can_inspect_process(thread_id) &&
-      (is_mpi_rank(thread_id) ? message.write() : !has_netcdf_library(thread_id))) {
-    return {};
-  }
-  return make_error(ErrorCode::kDataLost,
-                    "file {} is incomplete, so no MPI rank, netCDF program or process that the "
-                    "mount cannot inspect may open it for reading",
-                    attributes.file_id());
+  // A process that the mount cannot inspect may not be able to get SIGBUS either.
+  if (can_inspect_process(thread_id) && (message.write() || !is_mpi_rank(thread_id))) return {};
+  return make_error(
+      ErrorCode::kDataLost,
+      "file {} is incomplete, so no MPI rank or process that the mount cannot inspect "
+      "may open it for reading",
+      attributes.file_id());
 }
 
 Status check_direct_read(const Request& request, const FuseHandle& handle, size_t size,
@@ -69,7 +67,7 @@ Status check_direct_read(const Request& request, const FuseHandle& handle, size_
   if (!get_known_attributes(request, handle).is_incomplete()) return {};
   announce_blocking();
   const pid_t thread_id = request.get_thread_id();
-  if (is_partial && is_mpi_rank(thread_id)) {
+  if (is_partial && may_be_mpi_rank(thread_id)) {
     send_bus_error(thread_id);
     return make_error(ErrorCode::kDataLost,
                       "file {} is incomplete; an MPI rank would ignore the failure of this read, "
@@ -88,8 +86,9 @@ void signal_ignored_read_error(const Request& request) {
   if (request.must_restart() || ActiveRequest::get_current().is_abandoned()) return;
   announce_blocking();
   const pid_t thread_id = request.get_thread_id();
-  if (find_call_origin(thread_id) != CallOrigin::kOmpio) return;
-  spdlog::warn("Open MPI would ignore the failure of a read, so thread {} gets SIGBUS", thread_id);
+  if (!may_be_mpi_rank(thread_id)) return;
+  spdlog::warn("an MPI rank would ignore the failure of a read, so thread {} gets SIGBUS",
+               thread_id);
   send_bus_error(thread_id);
 }
 
@@ -100,18 +99,6 @@ Status check_copy_end(const Request& request, const FuseHandle& source, uint64_t
   const client::ReadPiece piece{attributes.size(), {&byte, 1}};
   RETURN_IF_ERROR(request.run_task(source.file->read({&piece, 1})));
   return {};
-}
-
-Status check_copy_holes(const Request& request, const FuseHandle& source) {
-  if (!get_known_attributes(request, source).may_be_incomplete()) return {};  // As of the open.
-  ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, make_location(source.file_id)));
-  ASSIGN_OR_RETURN(const bool has_holes, request.run_task(client::has_holes_and_unreported_loss(
-                                             *source.file, attributes)));
-  if (!has_holes) return {};
-  return make_error(ErrorCode::kDataLost,
-                    "file {} is not copied, because its holes may be the lost writes "
-                    "of a crashed client",
-                    source.file_id);
 }
 
 }  // namespace leasefs::fuse

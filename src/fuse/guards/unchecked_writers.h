@@ -1,23 +1,18 @@
-// Treats a failed write of ompio as a lost write, because the program gets no error for it. See
-// journal/bugs/ompio-ignores-errors.md.
+// Records refused writes in the state of their file, because the program may ignore the error.
 #pragma once
 
 #include "fuse/operations/direct_write.h"
 
 namespace leasefs::fuse {
 
-// Call it with the `status` of each WRITE request but a write-back, before the reply. If a write of
-// ompio has failed, it marks the file as incomplete from that request to the end of its call.
-void record_write_result(const Request& request, FuseHandle& handle, const DirectWrite& write,
-                         const Status& status);
+// Call it before the reply to each direct write that has failed with `error`. The file becomes
+// incomplete if the caller may be an MPI rank, and otherwise may be incomplete. An O_APPEND write
+// changes nothing.
+void record_refused_write(const Request& request, FuseHandle& handle, const DirectWrite& write,
+                          const Error& error);
 
-// Call it before the reply to a WRITE request that is refused because of a lost lock or write. It
-// sends SIGBUS if ompio may have made the call. A mark could make the next lock holder's file
-// incomplete.
-void signal_ignored_write_error(pid_t thread_id);
-
-// For fsync(), after its commit. Fails once if `handle` has not repeated such a write and the file
-// may still be incomplete.
-Status report_failed_writes(const Request& request, FuseHandle& handle);
+// For fsync(), after its commit. Fails once after a refused write of a rank, unless the file is
+// complete again.
+Status report_refused_writes(const Request& request, FuseHandle& handle);
 
 }  // namespace leasefs::fuse

@@ -18,7 +18,6 @@
 #include <utility>
 #include <vector>
 
-#include "fuse/process/ompio_inspection.h"
 #include "fuse/process/process_inspection.h"
 #include "fuse/process/thread_status.h"
 
@@ -66,10 +65,9 @@ bool may_still_be_rank(pid_t process_id) {
 }
 
 // A handle alone does not suffice: it may belong to a mapping, or its RELEASE may be outstanding.
-bool is_ompio_reader(pid_t process_id, dev_t mount_device) {
+bool is_reading_rank(pid_t process_id, dev_t mount_device) {
   const auto predicate = [&] {
-    return is_mpi_rank(process_id) && has_ompio_library(process_id) &&
-           has_descriptor_on_device(process_id, mount_device);
+    return is_mpi_rank(process_id) && has_descriptor_on_device(process_id, mount_device);
   };
   return evaluate_with_timeout(predicate).value_or(false);
 }
@@ -201,7 +199,7 @@ void CrashWatchdog::kill_writing_ranks() const {
 
 void CrashWatchdog::kill_reading_ranks() const {
   kill_processes(state_->read_only_handles, [this](pid_t process_id) {
-    return is_ompio_reader(process_id, state_->mount_device);
+    return is_reading_rank(process_id, state_->mount_device);
   });
 }
 

@@ -3,8 +3,8 @@
 // It terminates the MPI ranks that write through the mount. Their calls would fail with ENOTCONN,
 // which Open MPI ignores, and the job would report a file with holes as saved. It keeps /dev/fuse
 // open until it has sent the signals, so no call of a rank returns before that. See
-// journal/incomplete-mark.md. The same applies to a rank that has loaded ompio and still has a
-// read-only descriptor, because its MPI_File_read would succeed without data.
+// journal/incomplete-mark.md. The same applies to a rank that still has a read-only descriptor,
+// because its MPI_File_read would succeed without data.
 //
 // It then fails the kernel's requests until the daemon has exited. A thread that invalidates pages
 // waits uninterruptibly for their write-back, and would keep the daemon and the connection alive.

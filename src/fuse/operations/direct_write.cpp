@@ -104,7 +104,6 @@ Status write_ambiguous_request(const Request& request, FuseHandle& handle, Direc
   const client::WritePiece& piece = write.piece;
   client::AppendOptions options = begin_append(request, handle, write);
   options.required_offset = piece.offset;
-  options.may_be_positional = (write.flags & O_APPEND) == 0;
   ASSIGN_OR_RETURN(const uint64_t size,
                    run_write(request, handle, write, handle.file->append(piece.bytes, options)));
   if (size == piece.offset) {

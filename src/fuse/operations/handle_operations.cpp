@@ -27,6 +27,7 @@ pb::Open::Request encode_open(const Request& request, pb::Location location, int
   request.authorize_message(message);
   message.set_read((flags & O_ACCMODE) != O_WRONLY);
   message.set_write((flags & O_ACCMODE) != O_RDONLY);
+  message.set_append(message.write() && (flags & O_APPEND) != 0);
   message.set_truncate((flags & O_TRUNC) != 0);
   message.set_execute((flags & kOpenForExecution) != 0);
   return message;
@@ -247,7 +248,7 @@ Status sync_file(const Request& request, fuse_ino_t /*inode*/, int /*is_data_onl
   // every handle now leaves nothing to do for the calls that are queued behind this one.
   flush_handles(request, request.get_file_system().open_files.list_handles(handle.file_id));
   RETURN_IF_ERROR(request.run_task(sync_handle(handle)));
-  return request.reply_status(report_failed_writes(request, handle));
+  return request.reply_status(report_refused_writes(request, handle));
 }
 
 // The kernel sends this request after the last close(), and does not wait for the reply.

@@ -87,12 +87,8 @@ struct FuseHandle : std::enable_shared_from_this<FuseHandle> {
 
   std::atomic<bool> allows_stores = false;  // Through a shared mapping.
   std::atomic<bool> has_lost_stores = false;
-  std::optional<ErrorCode> write_back_error;  // Until it is reported. Guarded by OpenFiles.
-  // The failed writes of ompio that it has not repeated; see unchecked_writers.h.
-  Mutex failed_write_mutex;
-  RangeSet failed_write_ranges ABSL_GUARDED_BY(failed_write_mutex);
-  std::atomic<bool> has_failed_writes = false;     // False only if there are none.
-  std::atomic<bool> has_unconfirmed_mark = false;  // The mark of one may not have arrived.
+  std::optional<ErrorCode> write_back_error;         // Until it is reported. Guarded by OpenFiles.
+  std::atomic<bool> has_refused_rank_write = false;  // Until an fsync() has reported it.
   // From its open() with O_TRUNC until a request shows that this call has returned.
   std::atomic<bool> is_truncating = false;
   // Of that call. They are set before `is_truncating`.

@@ -1,7 +1,6 @@
 // SEEK_DATA and SEEK_HOLE. The kernel answers the other kinds of lseek() itself.
 #include <unistd.h>
 
-#include "fuse/guards/unchecked_readers.h"
 #include "fuse/operations/operations.h"
 
 namespace leasefs::fuse {
@@ -28,7 +27,6 @@ Status seek_file(const Request& request, fuse_ino_t /*inode*/, off_t offset, int
   if (whence != SEEK_DATA && whence != SEEK_HOLE) {
     return make_error(ErrorCode::kInvalidArgument, "unsupported whence {}", whence);
   }
-  RETURN_IF_ERROR(check_copy_holes(request, get_handle(info)));
   const auto target = whence == SEEK_DATA ? client::SeekTarget::kData : client::SeekTarget::kHole;
   ASSIGN_OR_RETURN(const std::optional<uint64_t> found,
                    find_offset(request, get_handle(info), offset, target));

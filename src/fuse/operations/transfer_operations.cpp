@@ -77,8 +77,9 @@ Status write_file(const Request& request, fuse_ino_t /*inode*/, const char* data
   if (info->writepage != 0) {
     RETURN_IF_ERROR(write_back_pages(request, handle, write.piece));
   } else {
-    const Status status = run_direct_write(request, handle, write);
-    record_write_result(request, handle, write, status);
+    Status status = request.get_file_system().lost_locks.check_thread(request.get_thread_id());
+    if (status) status = run_direct_write(request, handle, write);
+    if (!status) record_refused_write(request, handle, write, status.error());
     RETURN_IF_ERROR(status);
     if (!record_size_extension(request, handle, offset + size)) return {};
   }
@@ -108,7 +109,6 @@ Status copy_range(const Request& request, fuse_ino_t /*source_inode*/, off_t sou
   FuseHandle& source = get_handle(source_info);
   FuseHandle& target = get_handle(target_info);
   RETURN_IF_ERROR(refresh_stale_view(request, source));
-  RETURN_IF_ERROR(check_copy_holes(request, source));
   length = std::min(length, kMaxCopySize);
   const auto target_start = static_cast<uint64_t>(target_offset);
   RETURN_IF_ERROR(
@@ -123,7 +123,9 @@ Status copy_range(const Request& request, fuse_ino_t /*source_inode*/, off_t sou
     ASSIGN_OR_RETURN(const uint64_t byte_count, request.run_task(source.file->read({&piece, 1})));
     if (byte_count == 0) return 0;
     write.piece = {target_offset + start, {buffer.data(), byte_count}};
-    RETURN_IF_ERROR(run_direct_write(request, target, write));
+    const Status status = run_direct_write(request, target, write);
+    if (!status) record_refused_write(request, target, write, status.error());
+    RETURN_IF_ERROR(status);
     return byte_count;
   };
   uint64_t copied_count = 0;

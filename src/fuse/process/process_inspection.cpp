@@ -98,14 +98,6 @@ bool is_mpi_rank(pid_t thread_id) {
          read_environment_variable(thread_id, "PMI_RANK");
 }
 
-bool has_netcdf_library(pid_t thread_id) {
-  std::ifstream file(fmt::format("/proc/{}/maps", thread_id));
-  for (std::string line; std::getline(file, line);) {
-    if (line.find("/libnetcdf") != std::string::npos) return true;
-  }
-  return false;
-}
-
 bool is_call_on_leased_file(pid_t thread_id) {
   const std::optional<SystemCall> call = read_system_call(thread_id);
   if (!call || call->number == kNoSystemCall) return false;

@@ -27,14 +27,11 @@ std::optional<SignalState> get_signal_state(pid_t thread_id);
 // Returns the value with which the thread's program was started, if /proc shows it. May block.
 std::optional<std::string> read_environment_variable(pid_t thread_id, std::string_view name);
 
-// True if /proc shows the thread's environment and mappings. May block.
+// True if /proc shows the thread's environment. May block.
 bool can_inspect_process(pid_t thread_id);
 
 // True if the thread's environment comes from an MPI launcher, such as mpirun or srun.
 bool is_mpi_rank(pid_t thread_id);
-
-// True if the thread's process has loaded the shared netCDF library. May block.
-bool has_netcdf_library(pid_t thread_id);
 
 // True if /proc shows a lease (F_SETLEASE) on the descriptor that is the first argument of the
 // thread's system call.

@@ -157,12 +157,12 @@ void InterruptMonitor::apply_signal_state(Entry& entry, std::optional<SignalStat
   if (!entry.signal_time) {
     entry.signal_time = has_signal ? now : entry.due_time - kGraceDuration;
     if (state && (request.opcode == FUSE_READ || request.opcode == FUSE_WRITE)) {
-      entry.origin = start_origin_search(request.thread_id);
+      entry.is_rank = start_rank_check(request.thread_id);
     }
   }
   // Open MPI would ignore EINTR.
-  if (entry.origin.valid() && entry.origin.wait_for(0s) == std::future_status::ready &&
-      entry.origin.get() != CallOrigin::kOther) {
+  if (entry.is_rank.valid() && entry.is_rank.wait_for(0s) == std::future_status::ready &&
+      entry.is_rank.get()) {
     return;
   }
   // A program that saves its state on SIGTERM must not lose a write that is merely slow.

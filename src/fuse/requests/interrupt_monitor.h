@@ -16,7 +16,7 @@
 
 #include "common/mutex.h"
 #include "common/units.h"
-#include "fuse/process/ompio_inspection.h"
+#include "fuse/process/mpi_ranks.h"
 #include "fuse/process/process_inspection.h"
 #include "fuse/requests/active_request.h"
 
@@ -46,7 +46,7 @@ class InterruptMonitor {
     bool is_interrupted = false;
     // When the thread was first seen with a termination request.
     std::optional<Clock::time_point> signal_time;
-    std::shared_future<CallOrigin> origin;  // Of a read or write; searched from `signal_time` on.
+    std::shared_future<bool> is_rank;  // For a read or write; checked from `signal_time` on.
   };
 
   void record_interrupt(uint64_t request_id);

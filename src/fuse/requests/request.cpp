@@ -3,7 +3,6 @@
 #include <linux/fuse.h>
 #include <spdlog/spdlog.h>
 
-#include "fuse/guards/unchecked_writers.h"
 #include "fuse/process/capabilities.h"
 #include "fuse/process/thread_status.h"
 #include "protocol/file_usage.h"
@@ -28,11 +27,9 @@ Status CallerCheck::admit_caller() {
   LostLocks& lost_locks = file_system_.lost_locks;
   if (std::exchange(must_restart_, false)) lost_locks.update_holders();
   lock_loss_count_ = lost_locks.get_known_loss_count();
-  // A write-back names no process; see write_back_pages().
-  if (!request_.is_modifying || request_.is_for_page_cache) return {};
-  const Status status = lost_locks.check_thread(request_.thread_id);
-  if (!status && request_.opcode == FUSE_WRITE) signal_ignored_write_error(request_.thread_id);
-  return status;
+  // write_file() makes the check itself, because it must record a refusal.
+  if (!request_.is_modifying || request_.opcode == FUSE_WRITE) return {};
+  return lost_locks.check_thread(request_.thread_id);
 }
 
 Status CallerCheck::check_attempt(bool is_resend) {
@@ -141,11 +138,6 @@ fuse_entry_param make_entry(const pb::Attributes& attributes) {
   // tar takes a file without blocks for one hole, and reads none of it. But the file may have
   // uncommitted writes, or a hole_bytes that an earlier release has counted too high.
   if (status.st_blocks == 0 && attributes.size() > 0) status.st_blocks = 1;
-  // cp asks for holes, which check_copy_holes() can refuse, only if a whole block is missing.
-  if (attributes.may_be_incomplete()) {
-    status.st_blocks =
-        std::min(status.st_blocks, std::max<blkcnt_t>(status.st_size / S_BLKSIZE - 1, 1));
-  }
   status.st_atim = convert_to_timespec(attributes.access_time_ns());
   status.st_mtim = convert_to_timespec(attributes.modify_time_ns());
   status.st_ctim = convert_to_timespec(attributes.change_time_ns());

@@ -6,7 +6,6 @@
 
 #include "metadata/namespace/inode_records.h"
 #include "metadata/quota/quota_grants.h"
-#include "metadata/state/lost_ranges.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -47,12 +46,6 @@ Status check_transaction(const Layout& layout, const File& file,
                       layout.id, end);
   }
   return {};
-}
-
-// For a request with `abort`.
-bool leaves_unreported_loss(const File& file, const pb::LayoutCommit::Request& request) {
-  if (request.has_leaves_unreported_loss()) return request.leaves_unreported_loss();
-  return !request.has_saved_writes() && file.lost_ranges.is_empty();
 }
 
 pb::LayoutCommit::Reply make_applied_reply() {
@@ -206,8 +199,6 @@ void CommitService::write_commit(const Caller& caller, const Layout& layout,
   stored::Record record;
   if (request.close() && term_.soft_layouts.remove_layout(layout.id)) return;
   if (has_new_transaction(layout, request)) {
-    const File& file = term_.state.files.at(layout.file_id);
-    add_rewritten_ranges(record, file, request.rewritten_ranges());
     stored::Commit& commit = *record.add_mutations()->mutable_commit();
     commit.set_layout_id(layout.id);
     commit.set_transaction(request.transaction());
@@ -223,13 +214,7 @@ void CommitService::write_commit(const Caller& caller, const Layout& layout,
     }
     *commit.mutable_stripes() = request.stripes();
     *commit.mutable_batch_counts() = request.batch_counts();
-    if (!file.unreported_losses.empty()) {
-      RangeSet ranges = RangeSet::decode_ranges(request.rewritten_ranges());
-      ranges.remove_shortest_ranges(kMaxLostRangeCount);
-      ranges.encode_ranges(*commit.mutable_rewritten_ranges());
-      commit.set_range_checksum(request.range_checksum());
-      if (request.has_last_run_offset()) commit.set_last_run_offset(request.last_run_offset());
-    }
+    commit.set_report_id(request.report_id());
     term_.metrics.commits.Increment();
   }
   if (request.close()) {
@@ -238,12 +223,10 @@ void CommitService::write_commit(const Caller& caller, const Layout& layout,
     removal.set_is_abort(request.abort());
     removal.set_has_saved_writes(request.has_saved_writes());
     if (request.abort()) {
-      if (leaves_unreported_loss(term_.state.files.at(layout.file_id), request)) {
+      if (request.leaves_unreported_loss()) {
         removal.set_abort_time(term_.get_time());
         removal.set_includes_writers_without_segments(true);
-        RangeSet ranges = RangeSet::decode_ranges(request.lost_ranges());
-        ranges.fill_shortest_gaps(kMaxLostRangeCount);
-        ranges.encode_ranges(*removal.mutable_lost_ranges());
+        removal.set_lost_end(std::min(request.lost_end(), kMaxFileSize));
       }
       report_lost_transactions(term_, {layout.id},
                                "the client gave up its writes, or the program was killed");

@@ -35,7 +35,6 @@ void LayoutEncoder::build_state(const Layout& layout) {
   ticket_.set_stripe_count(file.stripes.size());
   ticket_.set_may_read(layout.may_read);
   ticket_.set_may_write(layout.may_write);
-  ticket_.set_hides_lost_ranges(file.hides_lost_ranges);
   if (segments_ != layout.segments) {
     segments_ = layout.segments;
     ticket_.clear_segments();

@@ -2,9 +2,9 @@
 
 #include "metadata/layout/executable_guard.h"
 #include "metadata/layout/soft_layout_service.h"
+#include "metadata/namespace/incomplete_file_service.h"
 #include "metadata/namespace/inode_records.h"
 #include "metadata/namespace/permissions.h"
-#include "metadata/state/unreported_losses.h"
 #include "protocol/open_request.h"
 #include "protocol/segment_limit.h"
 
@@ -66,28 +66,10 @@ void report_unused_layout(Term& term, const Caller& caller, const pb::Open::Requ
     if (inode) file_id = (*inode)->get_id();
   }
   const File* file = term.state.find_file(file_id);
-  if (file == nullptr || !is_report_outstanding(*file, *caller.outcome)) return;
+  if (file == nullptr || !get_losses(*file).unreported_layout_ids.contains(*caller.outcome)) return;
   stored::Record record;
-  add_loss_report(record, *file, *caller.outcome, /*has_lost_writes=*/false);
+  add_loss_report(record, file->id, *caller.outcome);
   term.write_record(std::move(record));
-}
-
-Status announce_end(Term& term, const Layout& layout, uint64_t end_offset,
-                    uint64_t transaction_number) {
-  if (!layout.may_write || end_offset > kMaxFileSize) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "announced_end {} exceeds {}, or layout {} is not open for writing",
-                      end_offset, kMaxFileSize, layout.id);
-  }
-  // The size covers a committed write, unless a truncate has removed it.
-  if (transaction_number != 0 && transaction_number <= layout.last_transaction) return {};
-  if (end_offset <= term.state.files.at(layout.file_id).announced_end) return {};
-  stored::Record record;
-  stored::AnnouncedEnd& change = *record.add_mutations()->mutable_set_announced_end();
-  change.set_file_id(layout.file_id);
-  change.set_end_offset(end_offset);
-  term.write_record(std::move(record));
-  return {};
 }
 
 }  // namespace
@@ -137,6 +119,7 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
   ConflictQueue::Claim claim(conflict_queue_);
   ExecutableGuard guard(term_, sessions_.get_lease_timers(), caller.client_id);
   bool needs_flush = request.truncate();
+  bool is_rewrite_checked = false;
   OpenPacer::Admission admission(open_pacer_, caller.client_id);
   while (true) {
     CO_RETURN_IF_ERROR(check_open(caller, request));
@@ -144,6 +127,15 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
                                                          request.location(), follow_symlink, {}));
     if (path.inode == nullptr) co_return create_file(caller, request, path);
     CO_ASSIGN_OR_RETURN(const File* file, check_existing_file(term_, caller, request, path));
+    // A descriptor that is already open stays usable.
+    if (!request.write() && !request.truncate() &&
+        get_previous_access(term_, *file, request) == 0) {
+      if (needs_rewrite_check(term_.state, *file) && !std::exchange(is_rewrite_checked, true)) {
+        CO_RETURN_IF_ERROR(co_await rewrites_.clear_if_rewritten(file->id));
+        continue;
+      }
+      CO_RETURN_IF_ERROR(check_read_only_open(term_.state, *file));
+    }
     if (is_read_only(request)) {
       const Layout* layout = grant_soft_layout(term_, *path.inode, caller.client_id);
       if (layout != nullptr) co_return layout->id;
@@ -228,6 +220,8 @@ LayoutId LayoutService::write_layout(const Caller& caller, const pb::Open::Reque
   layout.set_may_read(request.read() || request.execute());
   layout.set_is_executing(request.execute());
   layout.set_may_write(request.write());
+  layout.set_is_append(request.append());
+  layout.set_first_layout_id(request.first_layout_id());
   layout.set_is_privileged(is_superuser(caller.credentials));
   if (grant.iomode != pb::IOMODE_NONE) {
     set_segment(*layout.add_segments(), kWholeFile, grant.iomode);
@@ -238,28 +232,19 @@ LayoutId LayoutService::write_layout(const Caller& caller, const pb::Open::Reque
   return layout_id;
 }
 
-Result<pb::ForwardNotices::Reply> LayoutService::record_notices(
-    const Caller& /*caller*/, const pb::ForwardNotices::Request& request) {
-  for (const pb::ForwardNotices::Notice& notice : request.notices()) {
-    if (const Layout* layout = term_.state.find_layout(notice.layout_id())) {
-      // An invalid notice must not block those of other clients.
-      std::ignore =
-          announce_end(term_, *layout, notice.announced_end(), notice.announced_transaction());
-    }
-  }
-  return pb::ForwardNotices::Reply();
-}
-
 Task<Result<pb::LayoutGet::Reply>> LayoutService::get_layout(
     const Caller& caller, const pb::LayoutGet::Request& request) {
   if (request.iomode() != pb::IOMODE_NONE && !caller.outcome) {
     CO_RETURN_IF_ERROR(co_await grant_segment(caller, request));
   }
-  if (request.announced_end() > 0) {
+  if (request.ends_append()) {
     CO_ASSIGN_OR_RETURN(const Layout* layout,
                         sessions_.get_own_layout(caller, request.layout_id()));
-    CO_RETURN_IF_ERROR(
-        announce_end(term_, *layout, request.announced_end(), request.announced_transaction()));
+    if (layout->is_append) {
+      stored::Record record;
+      record.add_mutations()->set_end_append(layout->id);
+      term_.write_record(std::move(record));
+    }
   }
   if (request.is_commit_pending()) {
     CO_ASSIGN_OR_RETURN(const Layout* layout,

@@ -1,4 +1,4 @@
-// OPEN, LAYOUTGET, LAYOUTRETURN, LAYOUTERROR and FORWARDNOTICES.
+// OPEN, LAYOUTGET, LAYOUTRETURN and LAYOUTERROR.
 #pragma once
 
 #include "metadata/layout/conflict_queue.h"
@@ -6,9 +6,9 @@
 #include "metadata/layout/open_pacer.h"
 #include "metadata/namespace/directory_leases.h"
 #include "metadata/namespace/path_resolution.h"
+#include "metadata/namespace/rewrite_checker.h"
 #include "metadata/placement/repair.h"
 #include "protocol/layout.pb.h"
-#include "protocol/write_notices.pb.h"
 
 namespace leasefs::metadata {
 
@@ -16,7 +16,7 @@ class LayoutService {
  public:
   LayoutService(Term& term, Sessions& sessions, const DataServers& servers, Grace& grace,
                 ConflictQueue& conflict_queue, LayoutEncoder& encoder, Repair& repair,
-                DirectoryLeases& directory_leases)
+                DirectoryLeases& directory_leases, RewriteChecker& rewrites)
       : term_(term),
         sessions_(sessions),
         servers_(servers),
@@ -24,11 +24,10 @@ class LayoutService {
         conflict_queue_(conflict_queue),
         encoder_(encoder),
         repair_(repair),
-        directory_leases_(directory_leases) {}
+        directory_leases_(directory_leases),
+        rewrites_(rewrites) {}
 
   Task<Result<pb::Open::Reply>> open_file(const Caller& caller, const pb::Open::Request& request);
-  Result<pb::ForwardNotices::Reply> record_notices(const Caller& caller,
-                                                   const pb::ForwardNotices::Request& request);
   Task<Result<pb::LayoutGet::Reply>> get_layout(const Caller& caller,
                                                 const pb::LayoutGet::Request& request);
   Result<pb::LayoutReturn::Reply> return_layout(const Caller& caller,
@@ -61,6 +60,7 @@ class LayoutService {
   LayoutEncoder& encoder_;
   Repair& repair_;
   DirectoryLeases& directory_leases_;
+  RewriteChecker& rewrites_;
   OpenPacer open_pacer_{term_};
 };
 

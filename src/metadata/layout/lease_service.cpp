@@ -119,6 +119,7 @@ void LeaseService::extend_lease(const Client& client, pb::Lease& lease) {
   ClientSession& session = sessions_.get_sessions().at(client.identity.client_id());
   session.ticket_expiry = term_.issue_expiry();
   timers_.record_renewal(client.identity.client_id());
+  session.disconnect_next_id = 0;
   if (client.is_silent()) {
     spdlog::info("{} has resumed", describe_client(client));
     write_silence(client, 0);
@@ -163,6 +164,7 @@ void LeaseService::write_silence(const Client& client, ClusterTime silence_time)
   stored::ClientSilence& change = *record.add_mutations()->mutable_set_client_silence();
   change.set_client_id(client.identity.client_id());
   change.set_silence_time(silence_time);
+  change.set_next_id(sessions_.get_session(client.identity.client_id()).disconnect_next_id);
   term_.write_record(std::move(record));
 }
 
@@ -207,6 +209,11 @@ Task<> LeaseService::expire_leases() {
 }
 
 void LeaseService::check_silent_clients() {
+  for (auto& [client_id, session] : sessions_.get_sessions()) {
+    if (session.disconnect_next_id == 0 && session.channel && !session.channel->is_open()) {
+      session.disconnect_next_id = term_.state.next_id;
+    }
+  }
   size_t removed_count = 0;
   for (const ClientId client_id : timers_.list_silent_clients()) {
     if (removed_count >= kMaxRemovalsPerInterval) return;

@@ -80,6 +80,11 @@ bool changes_only_size(const pb::SetAttributes::Request& request) {
 
 Task<Result<pb::Stat::Reply>> AttributeService::stat_inode(const Caller& caller,
                                                            const pb::Stat::Request& request) {
+  if (request.checks_rewrite()) {
+    const auto inode = resolve_inode(term_.state, caller.credentials, request.location());
+    if (inode) std::ignore = co_await rewrites_.clear_if_rewritten((*inode)->get_id());
+    co_await term_.wait_until_durable();
+  }
   const PendingChanges* changes = term_.find_pending_changes();
   size_t step_count = 0;
   bool is_durable = false;  // Also without any step: the removal of the base may be pending.
@@ -198,7 +203,7 @@ Result<pb::GetExtendedAttributes::Reply> AttributeService::get_extended_attribut
   }
   RETURN_IF_ERROR(check_extended_access(caller.credentials, *inode, request.name(), R_OK));
   if (is_incomplete && request.name() == kIncompleteAttributeName) {
-    reply.set_value(term_.state.find_file(inode->get_id())->lost_ranges.format_ranges());
+    reply.set_value(std::to_string(get_losses(*term_.state.find_file(inode->get_id())).lost_end));
     return reply;
   }
   const std::string* value = find_value(inode->extended_attributes, request.name());

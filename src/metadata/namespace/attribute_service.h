@@ -3,6 +3,7 @@
 
 #include "metadata/layout/conflict_queue.h"
 #include "metadata/namespace/directory_leases.h"
+#include "metadata/namespace/rewrite_checker.h"
 #include "metadata/servers/data_servers.h"
 
 namespace leasefs::metadata {
@@ -14,12 +15,14 @@ class AttributeService {
   static constexpr size_t kMaxExtendedTotalSize = 256 * kKiB;
 
   AttributeService(Term& term, Sessions& sessions, const DataServers& servers,
-                   ConflictQueue& conflict_queue, DirectoryLeases& directory_leases)
+                   ConflictQueue& conflict_queue, DirectoryLeases& directory_leases,
+                   RewriteChecker& rewrites)
       : term_(term),
         sessions_(sessions),
         servers_(servers),
         conflict_queue_(conflict_queue),
-        directory_leases_(directory_leases) {}
+        directory_leases_(directory_leases),
+        rewrites_(rewrites) {}
 
   // Completes once the result may be revealed.
   Task<Result<pb::Stat::Reply>> stat_inode(const Caller& caller, const pb::Stat::Request& request);
@@ -42,6 +45,7 @@ class AttributeService {
   const DataServers& servers_;
   ConflictQueue& conflict_queue_;
   DirectoryLeases& directory_leases_;
+  RewriteChecker& rewrites_;
 };
 
 }  // namespace leasefs::metadata

@@ -84,6 +84,7 @@ bool DirectoryLeases::may_lease_file(ClientId client_id, const pb::Attributes& a
   if (!is_public && restricted_client_ids_.contains(client_id)) return false;
   return S_ISREG(attributes.mode()) && attributes.size() <= kMaxFileSize &&
          attributes.open_transaction_count() == 0 && attributes.lost_transaction_count() == 0 &&
+         !attributes.is_incomplete() && !attributes.may_be_incomplete() &&
          std::abs(term_.runtime.get_wall_time_ns() - attributes.change_time_ns()) >=
              kMinUnchangedDuration.count() &&
          leased_inodes_.size() < kMaxLeasedInodeCount;

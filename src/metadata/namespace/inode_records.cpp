@@ -5,7 +5,6 @@
 #include "metadata/namespace/metadata_space.h"
 #include "metadata/namespace/permissions.h"
 #include "metadata/quota/quota_checks.h"
-#include "metadata/state/unreported_losses.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -193,7 +192,7 @@ void add_size_change(stored::Record& record, const Term& term, const File& file,
 }
 
 bool is_redundant_truncate(const File& file, uint64_t size) {
-  return size == file.size && file.lost_ranges.is_empty() && !may_be_incomplete(file);
+  return size == file.size && !get_losses(file).has_loss();
 }
 
 pb::Attributes encode_outcome_attributes(const State& state, FileId file_id) {

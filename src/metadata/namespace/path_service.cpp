@@ -42,6 +42,7 @@ Task<Result<pb::StatPath::Reply>> PathService::stat_path(const Caller& caller,
   const bool is_complete = resolved && !has_ended;
   if (request.needs_leases()) directory_leases_.lease_path(caller.client_id, is_complete, reply);
   if (request.opens_last_step() && is_complete && sessions_.check_caller(caller) &&
+      !reply.steps().rbegin()->is_incomplete() && !reply.steps().rbegin()->may_be_incomplete() &&
       check_access(caller.credentials, *resolved->inode, R_OK)) {
     if (const Layout* layout = grant_soft_layout(term_, *resolved->inode, caller.client_id)) {
       encoder_.encode_layout(*layout, 0, *reply.mutable_layout());

@@ -1,7 +1,10 @@
 #include "metadata/namespace/system_attributes.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
+#include "metadata/namespace/incomplete_file_service.h"
 #include "metadata/namespace/inode_records.h"
 #include "metadata/namespace/permissions.h"
 
@@ -45,6 +48,7 @@ Result<std::string> read_system_attribute(const Term& term, const Inode& inode,
   if (name == kClusterIdAttribute) return fmt::format("{:016x}", term.state.settings.cluster_id());
   if (name == kPathAttribute && inode.is_directory()) return find_directory_path(term.state, inode);
   if (inode.is_directory() || inode.is_regular()) {
+    if (name == kRequireCompleteAttribute) return requires_complete(term.state, inode) ? "1" : "0";
     const pb::StripingOptions striping = get_striping(term.state, inode);
     if (name == kStripingAttribute) return format_striping(striping);
     if (name == kEffectiveStripingAttribute) {
@@ -58,12 +62,13 @@ Result<std::string> read_system_attribute(const Term& term, const Inode& inode,
 Result<stored::Attributes> change_system_attribute(
     const State& state, const DataServers& servers, const pb::Credentials& credentials,
     const Inode& inode, const pb::SetExtendedAttribute::Request& request) {
-  if (request.name() != kStripingAttribute) {
+  if (request.name() != kStripingAttribute && request.name() != kRequireCompleteAttribute) {
     return make_error(ErrorCode::kNotPermitted, "\"{}\" is read-only", request.name());
   }
   if (!inode.is_directory()) {
     return make_error(ErrorCode::kNotDirectory,
-                      "only a directory's striping can change; copy a file to give it a new one");
+                      "only a directory's {} can change, and a file gets it from there",
+                      request.name());
   }
   if (!is_owner_or_superuser(credentials, inode)) {
     return make_error(ErrorCode::kNotPermitted, "user {} does not own directory {}",
@@ -71,6 +76,13 @@ Result<stored::Attributes> change_system_attribute(
   }
   if (request.must_create()) return make_error(ErrorCode::kExists, "{} exists", request.name());
   stored::Attributes attributes = inode.attributes;
+  if (request.name() == kRequireCompleteAttribute) {
+    const absl::string_view value = absl::StripAsciiWhitespace(request.value());
+    attributes.clear_requires_complete();
+    if (value == "0" || value == "1") attributes.set_requires_complete(value == "1");
+    if (attributes.has_requires_complete() == request.has_value()) return attributes;
+    return make_error(ErrorCode::kInvalidArgument, "{} must be 0 or 1", request.name());
+  }
   pb::StripingOptions striping;
   if (request.has_value()) {
     ASSIGN_OR_RETURN(striping, apply_striping_text(attributes.striping(), request.value()));

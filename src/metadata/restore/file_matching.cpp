@@ -1,6 +1,5 @@
 #include "metadata/restore/file_matching.h"
 
-#include "metadata/state/lost_ranges.h"
 #include "protocol/striping_inference.h"
 
 namespace leasefs::metadata {
@@ -298,7 +297,7 @@ FileDecision FileMatcher::decide_file(FileId file_id,
   }
   if (differs) {
     // A hole may be a stripe that no server has reported.
-    add_lost_range_change(record, *file, RangeSet({{0, std::max<uint64_t>(adoption.size(), 1)}}));
+    add_loss(record, file_id, std::max<uint64_t>(adoption.size(), 1));
   }
   return decision;
 }

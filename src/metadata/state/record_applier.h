@@ -60,7 +60,7 @@ class RecordApplier {
   Status add_layout(const stored::Layout& message);
   Status grant_segment(const stored::SegmentChange& change);
   Status return_segment(const stored::SegmentChange& change);
-  Status set_announced_end(const stored::AnnouncedEnd& change);
+  Status end_append(LayoutId layout_id);
   Status remove_layout(const stored::RemoveLayout& change);
   void release_segments(File& file, const Layout& layout, ByteRange range) const;
   // Replaces the segments of `layout`, and updates the indexes of its `file`.
@@ -102,12 +102,22 @@ class RecordApplier {
   bool trim_padded_stripe(File& file, uint32_t index, uint64_t version);
   Status adopt_legacy_replica(const stored::LegacyAdoption& change);
 
-  // lost_ranges.cpp: the mark of incomplete files.
-  Status set_lost_ranges(const stored::SetLostRanges& change);
+  // loss_state.cpp: is_incomplete and may_be_incomplete.
+  // Calls `change`, and updates the sets of such files.
+  void change_losses(File& file, absl::FunctionRef<void(LossState&)> change);
+  Status add_loss(const stored::AddLoss& loss);
   Status report_loss(const stored::LossReport& report);
-  void replace_lost_ranges(File& file, RangeSet ranges);
-  // Call it before the size changes.
-  void truncate_lost_ranges(File& file, const stored::SetSize& change);
+  void clear_losses(File& file);
+  void record_unclean_end(File& file, const Layout& layout, const stored::RemoveLayout& removal);
+  // Call these two before the size changes.
+  void record_commit_after_loss(File& file, const Layout& layout, const stored::Commit& commit);
+  void truncate_losses(File& file, const stored::SetSize& change);
+
+  // loss_migration.cpp: the same for earlier format versions.
+  void load_losses(File& file, const stored::File& message);
+  Status set_lost_ranges(const stored::SetLostRanges& change);
+  // Stored bytes in `ranges` count as lost if their stamp is below `stamp`.
+  void import_lost_ranges(File& file, const RangeSet& ranges, ClusterTime stamp);
 
   // state_policies.cpp: quotas, the trash and key policies.
   Status set_quota(const stored::Quota& quota);

@@ -75,9 +75,8 @@ void encode_file(const File& file, absl::flat_hash_set<uint64_t>& ring_ids, stor
     append_stripe_records(stripe.records, *pending.mutable_records());
   }
   message.set_lost_transaction_count(file.lost_transaction_count);
-  message.mutable_unreported_losses()->Add(file.unreported_losses.begin(),
-                                           file.unreported_losses.end());
-  message.set_announced_end(file.announced_end);
+  view.clear_loss();
+  if (file.losses) *message.mutable_losses() = file.losses->encode();
   message.set_hole_bytes(file.allocation.hole_bytes);
   message.set_saved_bytes(file.allocation.saved_bytes);
   message.set_truncate_time(file.truncate_time);
@@ -85,7 +84,6 @@ void encode_file(const File& file, absl::flat_hash_set<uint64_t>& ring_ids, stor
   message.set_released_expiry(file.released_expiry);
   encode_released_ranges(file.fenced, *message.mutable_fenced());
   message.set_fence_id(file.fence_id);
-  message.set_hides_lost_ranges(file.hides_lost_ranges);
   message.set_has_stale_batches(file.has_stale_batches);
   message.mutable_restore_numbers()->assign(file.restore_numbers.begin(),
                                             file.restore_numbers.end());
@@ -135,6 +133,8 @@ void encode_layout(const State& state, const Layout& layout, stored::Layout& mes
   message.set_is_only_writer(state.files.at(layout.file_id).only_writer_id == layout.id);
   message.set_has_been_writable(layout.has_been_writable);
   message.set_is_executing(layout.is_executing);
+  message.set_is_append(layout.is_append);
+  if (layout.first_layout_id != layout.id) message.set_first_layout_id(layout.first_layout_id);
   message.set_last_transaction(layout.last_transaction);
 }
 

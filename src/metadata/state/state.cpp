@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "metadata/state/record_applier.h"
-#include "metadata/state/unreported_losses.h"
 
 namespace leasefs::metadata {
 
@@ -104,9 +103,13 @@ pb::FileView encode_view(const File& file) {
   const size_t written_end = entries.empty() ? 0 : entries.back().index + 1;
   versions.Resize(static_cast<int>(written_end), 0);
   for (const auto& [index, stripe] : entries) versions.Set(static_cast<int>(index), stripe.version);
-  file.lost_ranges.encode_ranges(*view.mutable_lost_ranges());
-  view.mutable_lost_writes()->Add(file.lost_writes.begin(), file.lost_writes.end());
-  view.set_has_unreported_loss(has_unreported_loss(file));
+  if (const LossState& losses = get_losses(file); is_incomplete(file)) {
+    pb::FileLoss& loss = *view.mutable_loss();
+    loss.set_loss_id(losses.loss_id);
+    loss.set_lost_end(losses.lost_end);
+    *loss.mutable_unrecorded_range() = encode_range(losses.unrecorded_write.range);
+    loss.set_unrecorded_stamp(losses.unrecorded_write.stamp);
+  }
   return view;
 }
 
@@ -132,8 +135,8 @@ pb::Attributes encode_attributes(const State& state, const Inode& inode) {
     attributes.set_change_count(file->change_count);
     attributes.set_open_transaction_count(file->open_transaction_count);
     attributes.set_lost_transaction_count(file->lost_transaction_count);
-    attributes.set_is_incomplete(!file->lost_ranges.is_empty());
-    attributes.set_may_be_incomplete(may_be_incomplete(*file) || file->silent_writer_count > 0);
+    attributes.set_is_incomplete(is_incomplete(*file));
+    attributes.set_may_be_incomplete(may_be_incomplete(*file));
     // Programs must not skip lost bytes as holes.
     if (!attributes.is_incomplete()) attributes.set_hole_bytes(file->allocation.hole_bytes);
     attributes.set_saved_bytes(file->allocation.saved_bytes);
@@ -202,7 +205,11 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
     case Kind::kReportLoss:
       return report_loss(mutation.report_loss());
     case Kind::kSetAnnouncedEnd:
-      return set_announced_end(mutation.set_announced_end());
+      return {};
+    case Kind::kAddLoss:
+      return add_loss(mutation.add_loss());
+    case Kind::kEndAppend:
+      return end_append(mutation.end_append());
     case Kind::kAdvanceEpoch:
       return advance_epoch(mutation.advance_epoch());
     case Kind::kSetPlacement:

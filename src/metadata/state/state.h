@@ -16,6 +16,7 @@
 #include "metadata/state/id_map.h"
 #include "metadata/state/legacy_records.h"
 #include "metadata/state/lock_table.h"
+#include "metadata/state/loss_state.h"
 #include "metadata/state/replica_index.h"
 #include "metadata/state/state.pb.h"
 #include "metadata/state/stripe_usage.h"
@@ -114,15 +115,11 @@ struct File {
   absl::btree_set<LayoutId> aborted_layout_ids;  // Removed, but without an abort record yet.
   LayoutId only_writer_id = 0;
   uint32_t open_transaction_count = 0;
-  uint32_t silent_writer_count = 0;  // Of the layouts with `may_write` of silent clients.
+  uint32_t silent_writer_count = 0;  // Of silent clients' layouts with sets_loss_state().
   uint32_t execution_count = 0;      // Of layouts with `is_executing`.
   uint32_t lost_transaction_count = 0;
-  RangeSet lost_ranges;                                   // Not empty if the file is incomplete.
-  ClusterTime truncate_time = 0;                          // Of the last truncate to 0.
-  bool hides_lost_ranges = false;                         // As in pb::Ticket.
-  std::vector<pb::LostWrite> lost_writes;                 // As in pb::FileView.
-  std::vector<stored::UnreportedLoss> unreported_losses;  // The oldest first.
-  uint64_t announced_end = 0;                             // See stored::AnnouncedEnd.
+  std::unique_ptr<LossState> losses;  // Read it with get_losses().
+  ClusterTime truncate_time = 0;      // Of the last truncate to 0.
   // Replicas have uncommitted batches from before a restore. Their abort record waits for the
   // file's next record, so that a later backup still matches the replicas until then.
   bool has_stale_batches = false;
@@ -150,7 +147,11 @@ struct Layout {
   bool is_privileged = false;  // Its commits keep the set-user-ID and set-group-ID bits.
   bool has_been_writable = false;
   bool is_executing = false;  // The handle of a running program.
+  bool is_append = false;     // This and the next are as in pb::Open.
+  LayoutId first_layout_id = 0;
 
+  // True if its end without a close sets may_be_incomplete.
+  [[nodiscard]] bool sets_loss_state() const { return may_write && !is_append; }
   [[nodiscard]] bool is_writer() const { return segments.overlaps(kWholeFile, pb::IOMODE_WRITE); }
 };
 
@@ -211,6 +212,7 @@ struct State {
   absl::btree_set<FileId> written_file_ids;     // Files whose writer_ids is not empty.
   absl::btree_set<FileId> writable_file_ids;    // Files whose open_transaction_count is not 0.
   absl::btree_set<FileId> incomplete_file_ids;
+  absl::btree_set<FileId> loss_file_ids;      // Files for which LossState::has_loss() holds.
   absl::btree_set<FileId> retained_file_ids;  // See stored::RetainFile.
   FileIdSet file_ids_with_records;            // Of any stripe.
   FileIdSet file_ids_with_aborts;             // Files whose aborted_layout_ids is not empty.

@@ -2,7 +2,6 @@
 #include <algorithm>
 
 #include "metadata/state/record_applier.h"
-#include "metadata/state/unreported_losses.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -69,23 +68,18 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
             .mirror_count = message.mirror_count(),
             .lost_transaction_count = message.lost_transaction_count(),
             .truncate_time = message.truncate_time(),
-            .hides_lost_ranges = message.hides_lost_ranges(),
             .has_stale_batches = message.has_stale_batches(),
             .restore_numbers = {message.restore_numbers().begin(), message.restore_numbers().end()},
             .released = decode_released_ranges(message.released()),
             .released_expiry = message.released_expiry(),
             .fenced = decode_released_ranges(message.fenced()),
             .fence_id = message.fence_id()};
-  file.announced_end = message.announced_end();
   file.allocation = {message.hole_bytes(), message.saved_bytes()};
   ASSIGN_OR_RETURN(file.placement, decode_checked_placement(message.placement()));
   file.aborted_layout_ids.insert(message.aborted_layout_ids().begin(),
                                  message.aborted_layout_ids().end());
   RETURN_IF_ERROR(decode_stripes(message, file));
-  file.lost_writes.assign(message.view().lost_writes().begin(), message.view().lost_writes().end());
-  file.unreported_losses.assign(message.unreported_losses().begin(),
-                                message.unreported_losses().end());
-  replace_lost_ranges(file, RangeSet::decode_ranges(message.view().lost_ranges()));
+  load_losses(file, message);
   add_stripes(file);
   state_.file_ids_with_records.set_membership(file_id, has_records(file));
   state_.file_ids_with_aborts.set_membership(file_id, !file.aborted_layout_ids.empty());
@@ -100,6 +94,7 @@ void RecordApplier::delete_file(File& file) {
   state_.file_ids_with_records.set_membership(file_id, false);
   state_.file_ids_with_aborts.set_membership(file_id, false);
   state_.incomplete_file_ids.erase(file_id);
+  state_.loss_file_ids.erase(file_id);
   effects_.deleted_files.push_back(std::move(file));
   state_.files.erase(file_id);
 }
@@ -171,6 +166,7 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
                    .second_operand = commit.transaction()});
   }
   layout->last_transaction = commit.transaction();
+  record_commit_after_loss(file, *layout, commit);
   const UsageUpdate update(state_, file.id);
   const uint64_t size = std::max(file.size, commit.end_offset());
   Allocation allocation;
@@ -178,12 +174,11 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
     allocation = file.allocation;
     allocation.record_change(file.size, size, commit.written_bytes(), commit.compressed_bytes());
   }
-  const uint64_t previous_size = file.size;
   state_.replicas.resize_file(file, size, allocation);
-  record_rewrite(file, commit, previous_size);
   ++file.change_count;
   effects_.files_with_new_records.push_back(file.id);
 
+  if (commit.report_id() != 0) return {};  // It has changed no byte.
   if (!layout->is_privileged) inode.attributes.set_mode(clear_set_id_bits(inode.attributes.mode()));
   update_modify_time(inode);
   return {};
@@ -235,7 +230,7 @@ Status RecordApplier::set_size(const stored::SetSize& change) {
     effects_.new_epochs.push_back({file->id, /*affects_readers=*/true});
   }
   if (change.size() == 0) file->lost_transaction_count = 0;
-  truncate_lost_ranges(*file, change);
+  truncate_losses(*file, change);
   Allocation allocation = file->allocation;
   allocation.record_change(file->size, change.size());
   state_.replicas.resize_file(*file, change.size(), allocation);

@@ -1,6 +1,5 @@
 // The mutations of layouts and fences.
 #include "metadata/state/record_applier.h"
-#include "metadata/state/unreported_losses.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -24,15 +23,19 @@ Status RecordApplier::add_layout(const stored::Layout& message) {
   ASSIGN_OR_RETURN(File * file, get_file(message.file_id()));
   ASSIGN_OR_RETURN(Client * client, get_client(message.client_id()));
   auto [position, is_new] = state_.layouts.try_emplace(
-      message.layout_id(), Layout{.id = message.layout_id(),
-                                  .file_id = message.file_id(),
-                                  .client_id = message.client_id(),
-                                  .last_transaction = message.last_transaction(),
-                                  .may_read = message.may_read(),
-                                  .may_write = message.may_write(),
-                                  .is_privileged = message.is_privileged(),
-                                  .has_been_writable = message.has_been_writable(),
-                                  .is_executing = message.is_executing()});
+      message.layout_id(),
+      Layout{.id = message.layout_id(),
+             .file_id = message.file_id(),
+             .client_id = message.client_id(),
+             .last_transaction = message.last_transaction(),
+             .may_read = message.may_read(),
+             .may_write = message.may_write(),
+             .is_privileged = message.is_privileged(),
+             .has_been_writable = message.has_been_writable(),
+             .is_executing = message.is_executing(),
+             .is_append = message.is_append(),
+             .first_layout_id =
+                 message.first_layout_id() != 0 ? message.first_layout_id() : message.layout_id()});
   if (!is_new) return make_error(ErrorCode::kCorrupt, "layout {} exists", message.layout_id());
   Layout& layout = position->second;
   client->layout_ids.insert(layout.id);
@@ -40,7 +43,7 @@ Status RecordApplier::add_layout(const stored::Layout& message) {
   if (layout.may_write && ++file->open_transaction_count == 1) {
     state_.writable_file_ids.insert(file->id);
   }
-  if (layout.may_write && client->is_silent()) ++file->silent_writer_count;
+  if (layout.sets_loss_state() && client->is_silent()) ++file->silent_writer_count;
   if (layout.is_executing) ++file->execution_count;
   if (message.is_only_writer()) file->only_writer_id = layout.id;
   set_segments(*file, layout, SegmentSet::decode_segments(message.segments()));
@@ -73,9 +76,12 @@ Status RecordApplier::return_segment(const stored::SegmentChange& change) {
   return {};
 }
 
-Status RecordApplier::set_announced_end(const stored::AnnouncedEnd& change) {
-  ASSIGN_OR_RETURN(File * file, get_file(change.file_id()));
-  file->announced_end = change.end_offset();
+Status RecordApplier::end_append(LayoutId layout_id) {
+  ASSIGN_OR_RETURN(Layout * layout, get_layout(layout_id));
+  if (std::exchange(layout->is_append, false) && layout->may_write &&
+      state_.clients.at(layout->client_id).is_silent()) {
+    ++get_layout_file(*layout).silent_writer_count;
+  }
   return {};
 }
 
@@ -86,7 +92,7 @@ Status RecordApplier::remove_layout(const stored::RemoveLayout& change) {
   if (change.is_abort() && layout->has_been_writable) abort_transaction(file, layout_id);
   if (change.abort_time() != 0 &&
       (layout->is_writer() || (layout->may_write && change.includes_writers_without_segments()))) {
-    record_silent_abort(file, change, state_.next_id);
+    record_unclean_end(file, *layout, change);
   }
   if (!change.have_tickets_expired()) release_segments(file, *layout, kWholeFile);
   effects_.removed_layouts.push_back({layout_id, file.id, layout->client_id, layout->is_writer(),
@@ -94,12 +100,11 @@ Status RecordApplier::remove_layout(const stored::RemoveLayout& change) {
   set_segments(file, *layout, {});
   if (layout->may_write && --file.open_transaction_count == 0) {
     state_.writable_file_ids.erase(file.id);
-    record_last_close(file);
   }
   if (layout->is_executing) --file.execution_count;
   file.layout_ids.erase(layout_id);
   Client& client = state_.clients.at(layout->client_id);
-  if (layout->may_write && client.is_silent()) --file.silent_writer_count;
+  if (layout->sets_loss_state() && client.is_silent()) --file.silent_writer_count;
   client.layout_ids.erase(layout_id);
   state_.layouts.erase(layout_id);
   deletion_candidates_.push_back(file.id);
@@ -110,10 +115,12 @@ Status RecordApplier::set_client_silence(const stored::ClientSilence& change) {
   ASSIGN_OR_RETURN(Client * client, get_client(change.client_id()));
   const bool was_silent = client->is_silent();
   client->identity.set_silence_time(change.silence_time());
-  client->identity.set_silence_next_id(client->is_silent() ? state_.next_id : 0);
+  const uint64_t next_id = change.next_id() != 0 ? change.next_id() : state_.next_id;
+  client->identity.set_silence_next_id(client->is_silent() ? next_id : 0);
   if (client->is_silent() == was_silent) return {};
   for (const Layout* layout : state_.prefetch_layouts(client->layout_ids)) {
-    if (layout->may_write) get_layout_file(*layout).silent_writer_count += was_silent ? -1 : 1;
+    if (!layout->sets_loss_state()) continue;
+    get_layout_file(*layout).silent_writer_count += was_silent ? -1 : 1;
   }
   return {};
 }

@@ -1,6 +1,5 @@
 // The mutations of a restore from a backup, and its effects on later stripe records.
 #include "metadata/state/record_applier.h"
-#include "metadata/state/unreported_losses.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -58,11 +57,11 @@ Status RecordApplier::adopt_replicas(const stored::AdoptReplicas& change) {
   add_stripes(*file);
   state_.file_ids_with_records.set_membership(file->id, has_records);
   file->has_stale_batches |= change.has_stale_batches();
-  if (change.has_later_writer() && !may_be_incomplete(*file)) {
-    stored::UnreportedLoss& loss = file->unreported_losses.emplace_back();
-    loss.add_layout_ids(kRootId);  // No layout has this id, so no report withdraws the loss.
-    loss.set_abort_time(state_.settings.time_ceiling());
-    loss.set_first_later_layout_id(state_.next_id);
+  if (change.has_later_writer()) {
+    change_losses(*file, [&](LossState& losses) {
+      losses.unreported_layout_ids.insert(kRootId);  // No layout has this id, so no report ends it.
+      losses.first_later_layout_id = state_.next_id;
+    });
   }
   ++file->change_count;
   return {};

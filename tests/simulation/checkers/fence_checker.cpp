@@ -18,6 +18,7 @@ ByteRange get_range(const Extent& extent) {
 }
 
 std::vector<Extent> decode_extents(const pb::Batch& batch) {
+  if (batch.has_lost_writes()) return {};
   const auto& sizes = batch.has_blocks() ? batch.blocks().stored_sizes() : batch.lengths();
   return decode_batch(batch, std::accumulate(sizes.begin(), sizes.end(), size_t{0})).value();
 }

@@ -12,11 +12,10 @@ namespace {
 
 constexpr Duration kTimeout = 120s;
 
-// An empty data server may store two identity blocks, the server list and the notice reserve.
+// An empty data server may store two identity blocks and the server list.
 bool is_empty(DataMachine& machine) {
   return std::ranges::all_of(machine.list_disks(), [](const SimulatedDisk* disk) {
-    return disk->get_used_bytes_without("write-notices-reserve") <=
-           (disk->has_file("servers") ? 3U : 2U) * kBlockSize;
+    return disk->get_used_bytes() <= (disk->has_file("servers") ? 3U : 2U) * kBlockSize;
   });
 }
 

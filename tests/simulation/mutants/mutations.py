@@ -205,9 +205,9 @@ MUTATIONS = {
     "data_cache_version": Mutation(
         [Edit("src/client/read/cached_read.cpp", "layout.get_view().get_change_count()", "0")]
     ),
-    # A replica reports no hole in the lost ranges of an incomplete file.
+    # A replica reports no hole of an incomplete file.
     "lost_hole_report": Mutation(
-        [Edit("src/data/service/lost_holes.cpp", "return range.is_empty() ?", "return true ?")]
+        [Edit("src/data/index/lost_extents.cpp", "return range.is_empty() ?", "return true ?")]
     ),
     # A replica answers a read before it has reached the required version.
     "read_version_check": Mutation(

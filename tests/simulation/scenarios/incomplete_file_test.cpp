@@ -1,7 +1,8 @@
-// The mark that sessions with `marks_lost_writes` set, as mounts do, and what it refuses.
+// is_incomplete and may_be_incomplete: what sets them, what they refuse, and what clears them.
 #include <sys/stat.h>
 
 #include "protocol/range_set.h"
+#include "protocol/system_attributes.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace leasefs::simulation {
@@ -34,10 +35,33 @@ class IncompleteFileScenario : public Scenario {
     ASSERT_THAT(run_task(writer.file->close_file()), is_ok());
   }
 
+  // Returns the ranges below offset 1000 at which a read fails, such as "0-4,8-12".
   std::string get_lost_ranges() {
-    const auto reply = describe_layout();
-    EXPECT_NE(reply.attributes().is_incomplete(), reply.view().lost_ranges().empty());
-    return RangeSet::decode_ranges(reply.view().lost_ranges()).format_ranges();
+    const auto reader = open_reader();
+    if (!reader->get_attributes().is_incomplete()) return "";
+    RangeSet ranges;
+    for (uint64_t offset = 0; offset < 1000; ++offset) {
+      const auto text = read_text(*reader, offset, 1);
+      if (text) continue;
+      EXPECT_THAT(text, fails_with(ErrorCode::kDataLost));
+      ranges.add_range({offset, offset + 1});
+    }
+    std::string text;
+    for (const ByteRange range : ranges.get_ranges()) {
+      text += fmt::format("{}{}-{}", text.empty() ? "" : ",", range.offset, range.end);
+    }
+    return text.empty() ? "none" : text;
+  }
+  bool may_be_incomplete() {
+    pb::Stat::Request request;
+    *request.mutable_location() = client::make_location(kPath);
+    request.set_checks_rewrite(true);
+    return run_task(connect_session().call(request)).value().attributes().may_be_incomplete();
+  }
+  std::shared_ptr<client::File> open_appender() {
+    pb::Open::Request request = make_open_request(kPath, true);
+    request.set_append(true);
+    return run_task(connect_session().open(request)).value();
   }
   client::Session& connect_session() { return *connect_client().machine.get_session(); }
   std::shared_ptr<client::File> open_reader() {
@@ -69,12 +93,12 @@ TEST_F(IncompleteFileScenario, ReadsStopAtLostBytesAndKeepCommittedOnes) {
   // The second loss is on a stripe that has no data, and the third is past the end.
   commit_writes({{0, "head"}, {8, "tail"}, {600, "end"}});
   lose_writes({{2, "LOSTLO"}, {300, "LOST"}, {603, "LOSTLOST"}});
-  EXPECT_EQ(get_lost_ranges(), "2-8,300-304,603-611");
+  EXPECT_EQ(get_lost_ranges(), "2-8,12-600,603-611");
   const auto reader = open_reader();
   EXPECT_EQ(read_text(*reader, 0, 1000), "he");
   EXPECT_THAT(read_text(*reader, 2, 2), fails_with(ErrorCode::kDataLost));
   EXPECT_THAT(read_text(*reader, 4, 8), fails_with(ErrorCode::kDataLost));
-  EXPECT_EQ(read_text(*reader, 8, 1000), "tail" + std::string(288, '\0'));
+  EXPECT_EQ(read_text(*reader, 8, 1000), "tail");
   EXPECT_THAT(read_text(*reader, 303, 1), fails_with(ErrorCode::kDataLost));
   EXPECT_EQ(read_text(*reader, 600, 100), "end");
   EXPECT_THAT(read_text(*reader, 603, 100), fails_with(ErrorCode::kDataLost));
@@ -120,7 +144,7 @@ TEST_F(IncompleteFileScenario, InterleavedRewriteSupersedesAnUnreportedLoss) {
     commit_writes(records);
     fail_over();
   }
-  EXPECT_FALSE(describe_layout().attributes().may_be_incomplete());
+  EXPECT_FALSE(may_be_incomplete());
   expect_failed_close(writer);
   EXPECT_EQ(get_lost_ranges(), "");
 }
@@ -130,9 +154,9 @@ TEST_F(IncompleteFileScenario, RepeatedWritesOfOtherRecordsAreNoRewrite) {
   std::vector<RecordedFile::Write> records;
   for (uint64_t offset = 4; offset < 8000; offset += 8) records.push_back({offset, "kept"});
   for (int pass = 0; pass < 3; ++pass) commit_writes(records);
-  EXPECT_TRUE(describe_layout().attributes().may_be_incomplete());
+  EXPECT_TRUE(may_be_incomplete());
   expect_failed_close(writer);
-  EXPECT_EQ(get_lost_ranges(), "0-4");
+  EXPECT_THAT(get_lost_ranges(), testing::StartsWith("0-4,8-12,"));
 }
 
 TEST_F(IncompleteFileScenario, WriterFromBeforeTheAbortEndsNoUnreportedLoss) {
@@ -140,14 +164,14 @@ TEST_F(IncompleteFileScenario, WriterFromBeforeTheAbortEndsNoUnreportedLoss) {
   add_expired_writer({{4, "LOST"}});
   ASSERT_THAT(run_task(slow_rank.write_text(0, "head")), is_ok());
   ASSERT_THAT(run_task(slow_rank.file->close_file()), is_ok());
-  EXPECT_TRUE(describe_layout().attributes().may_be_incomplete());
+  EXPECT_TRUE(may_be_incomplete());
 }
 
 TEST_F(IncompleteFileScenario, HoleAfterARewrittenPrefixMayBeLost) {
   add_expired_writer({{4, "LOST"}});
   commit_writes({{0, "head"}});
   commit_writes({{8, "tail"}});
-  EXPECT_TRUE(describe_layout().attributes().may_be_incomplete());
+  EXPECT_TRUE(may_be_incomplete());
 }
 
 TEST_F(IncompleteFileScenario, InterleavedRewriteCountsAfterAPartialOne) {
@@ -158,16 +182,16 @@ TEST_F(IncompleteFileScenario, InterleavedRewriteCountsAfterAPartialOne) {
     ASSERT_THAT(run_task(writers[offset / 4 % 2]->write_text(offset, "kept")), is_ok());
   }
   for (Client* writer : writers) ASSERT_THAT(run_task(writer->file->close_file()), is_ok());
-  EXPECT_FALSE(describe_layout().attributes().may_be_incomplete());
+  EXPECT_FALSE(may_be_incomplete());
 }
 
 TEST_F(IncompleteFileScenario, TruncateCompletesAShorterRewrite) {
   commit_writes({{0, "oldsoldsolds"}});
   add_expired_writer({{0, "LOST"}});
   commit_writes({{0, "news"}});
-  EXPECT_TRUE(describe_layout().attributes().may_be_incomplete());
+  EXPECT_TRUE(may_be_incomplete());
   ASSERT_THAT(run_task(add_client().file->truncate_file(4, /*grow_only=*/false)), is_ok());
-  EXPECT_FALSE(describe_layout().attributes().may_be_incomplete());
+  EXPECT_FALSE(may_be_incomplete());
 }
 
 TEST_F(IncompleteFileScenario, LostWriteHidesACommitFromDuringItsTransaction) {
@@ -197,7 +221,8 @@ TEST_F(IncompleteFileScenario, EvictedWriterDoesNotMarkTheNextCheckpoint) {
   pb::MarkIncomplete::Request report;  // Of a write that the client accepts only now.
   report.set_ticket(writer.file->get_file().get_ticket());
   report.set_last_stamp(INT64_MAX);
-  *report.add_lost_ranges() = encode_range({0, 4});
+  report.set_is_incomplete(true);
+  *report.mutable_lost_range() = encode_range({0, 4});
   ASSERT_THAT(run_task(cluster.call_as_operator<pb::MarkIncomplete>(report)), is_ok());
   EXPECT_EQ(get_lost_ranges(), "");
 }
@@ -210,10 +235,10 @@ TEST_F(IncompleteFileScenario, UnansweredOpenLeavesNoUnreportedLoss) {
   set_blocked_from_metadata_servers(writer.machine, true);
   stop_holding_frames();
   simulator.run_for(2 * kLease);
-  EXPECT_TRUE(describe_layout().attributes().may_be_incomplete());
+  EXPECT_TRUE(may_be_incomplete());
   set_blocked_from_metadata_servers(writer.machine, false);
   ASSERT_THAT(run_task(std::move(open)), is_ok());
-  EXPECT_FALSE(describe_layout().attributes().may_be_incomplete());
+  EXPECT_FALSE(may_be_incomplete());
 }
 
 TEST_F(IncompleteFileScenario, UnreportedLossEndsWithTheLastReport) {
@@ -224,11 +249,11 @@ TEST_F(IncompleteFileScenario, UnreportedLossEndsWithTheLastReport) {
   }
   simulator.run_for(kLease + 2s);
   for (Client* writer : {&first_writer, &second_writer}) {
-    EXPECT_TRUE(describe_layout().attributes().may_be_incomplete());
+    EXPECT_TRUE(may_be_incomplete());
     set_blocked_from_metadata_servers(writer->machine, false);
     simulator.run_for(kLease);
   }
-  EXPECT_FALSE(describe_layout().attributes().may_be_incomplete());
+  EXPECT_FALSE(may_be_incomplete());
 }
 
 TEST_F(IncompleteFileScenario, SequentialReaderThatOpenedEarlierLearnsOfTheMark) {
@@ -296,38 +321,133 @@ TEST_F(IncompleteFileScenario, WritesAfterATruncateAreMarkedAlthoughTheirHandleI
   EXPECT_EQ(get_lost_ranges(), "0-4");
 }
 
-TEST_F(IncompleteFileScenario, OverwritesAndTruncatesClearTheMark) {
-  lose_writes({{0, std::string(100, 'L')}});
-  commit_writes({{0, std::string(10, 'a')}, {20, std::string(70, 'b')}});
+TEST_F(IncompleteFileScenario, OnlyAFullRewriteOrATruncateToZeroClearsTheMark) {
+  commit_writes({{0, "head"}});
+  Client& earlier_writer = add_client();
+  lose_writes({{4, std::string(96, 'L')}});
+  commit_writes({{4, std::string(6, 'a')}, {20, std::string(70, 'b')}});
   EXPECT_EQ(get_lost_ranges(), "10-20,90-100");
-  Client& writer = add_client();
-  ASSERT_THAT(run_task(writer.file->truncate_file(200, /*grow_only=*/true)), is_ok());
-  ASSERT_THAT(run_task(writer.file->truncate_file(95, /*grow_only=*/false)), is_ok());
+  ASSERT_THAT(run_task(earlier_writer.file->truncate_file(200, /*grow_only=*/true)), is_ok());
+  ASSERT_THAT(run_task(earlier_writer.file->truncate_file(95, /*grow_only=*/false)), is_ok());
   EXPECT_EQ(get_lost_ranges(), "10-20,90-95");
-  ASSERT_THAT(run_task(writer.write_text(5, std::string(90, 'c'))), is_ok());
-  EXPECT_EQ(get_lost_ranges(), "10-20,90-95");
-  ASSERT_THAT(run_task(writer.file->close_file()), is_ok());
-  EXPECT_EQ(get_lost_ranges(), "");
+  ASSERT_THAT(run_task(earlier_writer.write_text(0, std::string(95, 'c'))), is_ok());
+  ASSERT_THAT(run_task(earlier_writer.file->close_file()), is_ok());
+  EXPECT_EQ(get_lost_ranges(), "none");
+  commit_writes({{1, std::string(94, 'd')}});
+  EXPECT_EQ(get_lost_ranges(), "none");
+  commit_writes({{0, "d"}});
+  simulator.run_for(1s);
+  EXPECT_FALSE(describe_layout().attributes().is_incomplete());  // Without a call that checks.
 
   lose_writes({{500, "LOST"}});
   ASSERT_THAT(run_task(add_client().file->truncate_file(0, /*grow_only=*/false)), is_ok());
   EXPECT_EQ(get_lost_ranges(), "");
 }
 
-TEST_F(IncompleteFileScenario, ManyLostRecordsAreCoarsenedAndBytesBetweenThemStayReadable) {
-  std::vector<RecordedFile::Write> kept;
-  std::vector<RecordedFile::Write> lost;
-  for (uint64_t offset = 0; offset < 8000; offset += 8) {
-    lost.push_back({offset, "LOST"});
-    kept.push_back({offset + 4, "kept"});
+TEST_F(IncompleteFileScenario, DescriptorThatIsReopenedAfterTheLossRewritesNothing) {
+  Client& survivor = add_client();
+  set_blocked_from_metadata_servers(survivor.machine, true);
+  add_expired_writer({{4, "LOST"}});
+  set_blocked_from_metadata_servers(survivor.machine, false);
+  simulator.run_for(kLease);
+  ASSERT_THAT(run_task(survivor.write_text(0, "head")), is_ok());
+  ASSERT_THAT(run_task(survivor.file->close_file()), is_ok());
+  fail_over();
+  EXPECT_TRUE(may_be_incomplete());
+}
+
+TEST_F(IncompleteFileScenario, OlderBytesInTheHullCountAsLostUntilTheWritesAreRecorded) {
+  commit_writes({{0, "oldsoldsoldsolds"}});
+  Client& writer = add_expired_writer({{2, "L"}, {10, "L"}});
+  hold_frames<pb::Write>(writer, FrameKind::kRequest);
+  expect_failed_close(writer);
+  EXPECT_EQ(get_lost_ranges(), "2-11");
+  release_frames();
+  fail_over();
+  simulator.run_for(kLease);
+  EXPECT_EQ(get_lost_ranges(), "2-3,10-11");
+}
+
+TEST_F(IncompleteFileScenario, AcceptedWritesHideNothingAfterTheNextLoss) {
+  commit_writes({{0, "oldsolds"}});
+  lose_writes({{0, "LOST"}});
+  ASSERT_THAT(accept_loss(0), is_ok());
+  lose_writes({{6, "LO"}});
+  EXPECT_EQ(get_lost_ranges(), "6-8");
+  ASSERT_THAT(accept_loss(0), is_ok());
+  EXPECT_EQ(read_file(), "oldsolds");
+}
+
+TEST_F(IncompleteFileScenario, RefusedWriteHidesBytesOnlyIfItsCallerIgnoresErrors) {
+  commit_writes({{0, "oldsolds"}});
+  client::File& file = add_client().file->get_file();
+  run_task(file.report_refused_write({0, 2}, /*ignores_errors=*/false, /*follows_loss=*/false));
+  EXPECT_TRUE(may_be_incomplete());
+  EXPECT_EQ(get_lost_ranges(), "");
+  run_task(file.report_refused_write({6, 10}, /*ignores_errors=*/true, /*follows_loss=*/false));
+  EXPECT_EQ(get_lost_ranges(), "6-10");
+}
+
+TEST_F(IncompleteFileScenario, EndOfAnAppenderSetsNoStateUnlessItHasWrittenInPlace) {
+  for (const bool writes_in_place : {false, true}) {
+    Client& appender = connect_client();
+    pb::Open::Request request = make_open_request(kPath, true);
+    request.set_append(true);
+    const auto file = run_task(appender.machine.get_session()->open(request)).value();
+    ASSERT_THAT(run_task(file->append("line")), is_ok());
+    if (writes_in_place) {
+      ASSERT_THAT(run_task(file->write(std::array{client::WritePiece{0, "L"}})), is_ok());
+    }
+    set_blocked_from_metadata_servers(appender.machine, true);
+    simulator.run_for(kLease + 2s);
+    EXPECT_EQ(may_be_incomplete(), writes_in_place);
   }
-  commit_writes(kept);
+}
+
+TEST_F(IncompleteFileScenario, AppendToLostBytesIsNoRewrite) {
+  lose_writes({{0, "LOST"}});
+  const auto file = open_appender();
+  ASSERT_THAT(run_task(file->append("later line")), is_ok());
+  ASSERT_THAT(run_task(file->close()), is_ok());
+  EXPECT_EQ(get_lost_ranges(), "none");
+}
+
+TEST_F(IncompleteFileScenario, RequireCompleteRefusesReadOnlyOpensAndEveryRename) {
+  client::Session& session = connect_session();
+  pb::SetExtendedAttribute::Request setting;
+  *setting.mutable_location() = client::make_location("/");
+  setting.set_name(kRequireCompleteAttribute);
+  setting.set_value("1");
+  ASSERT_THAT(run_task(session.call(setting)), is_ok());
+  commit_writes({{0, "olds"}});
+  add_expired_writer({{0, "LOST"}});
+  fail_over();
+  pb::Open::Request request;
+  *request.mutable_location() = client::make_location(kPath);
+  request.set_read(true);
+  EXPECT_THAT(run_task(session.open(request)), fails_with(ErrorCode::kDataLost));
+  EXPECT_THAT(run_task(rename_path(session, kPath, "/unused")), fails_with(ErrorCode::kDataLost));
+  commit_writes({{0, "news"}});
+  EXPECT_THAT(run_task(session.open(request)), is_ok());
+}
+
+TEST_F(IncompleteFileScenario, ExactlyTheLostOverwritesAreUnreadableOnEveryReplica) {
+  commit_writes({{0, std::string(8000, 'o')}});
+  std::vector<RecordedFile::Write> lost;
+  for (uint64_t index = 0; index < 1000; ++index) lost.push_back({index * 617 % 1000 * 8, "LOST"});
   lose_writes(lost);
-  EXPECT_EQ(describe_layout().view().lost_ranges_size(), kMaxLostRangeCount);
+  // Each replica is then a copy, or has been loaded from its log.
+  pb::SetDraining::Request drain;
+  drain.set_server_name(cluster.get_data_machines().front()->get_name());
+  drain.set_is_draining(true);
+  ASSERT_THAT(run_task(cluster.call_as_operator<pb::SetDraining>(drain)), is_ok());
+  simulator.run_for(30s);
+  for (const auto& machine : cluster.get_data_machines()) machine->crash_process();
+  for (const auto& machine : cluster.get_data_machines()) machine->start_process();
   const auto reader = open_reader();
   for (uint64_t offset = 0; offset < 8000; offset += 8) {
     ASSERT_THAT(read_text(*reader, offset, 8), fails_with(ErrorCode::kDataLost));
-    ASSERT_EQ(read_text(*reader, offset + 4, 8), "kept");
+    ASSERT_EQ(read_text(*reader, offset + 4, 8), "oooo");
   }
 }
 
@@ -336,14 +456,14 @@ TEST_F(IncompleteFileScenario, OnlyTheOwnerAcceptsTheLoss) {
   commit_writes({{4, "tail"}});
   lose_writes({{0, "LOST"}});
   EXPECT_THAT(accept_loss(1001), fails_with(ErrorCode::kNotPermitted));
-  EXPECT_EQ(accept_loss(1000).value().lost_ranges_size(), 1);
+  EXPECT_EQ(accept_loss(1000).value().was_incomplete(), true);
   EXPECT_EQ(read_file(), std::string(4, '\0') + "tail");
 }
 
 TEST_F(IncompleteFileScenario, MarkNeedsAnAuthenticWritableTicket) {
   commit_writes({{0, "data"}});
   pb::MarkIncomplete::Request request;
-  *request.add_lost_ranges() = encode_range({0, 4});
+  *request.mutable_lost_range() = encode_range({0, 4});
   for (const std::string& ticket : {open_reader()->get_ticket(), std::string(40, 'x')}) {
     request.set_ticket(ticket);
     EXPECT_THAT(run_task(cluster.call_as_operator<pb::MarkIncomplete>(request)),

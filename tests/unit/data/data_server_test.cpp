@@ -220,7 +220,7 @@ TEST_F(DataServerTest, FullServerKeepsRecordsAndRecoversOnAbort) {
   add_record({pb::RECORD_ABORT, 0, 1, 0});
   simulator_.run_for(10s);
   EXPECT_FALSE(get_state(0).heartbeat.is_full());
-  EXPECT_LT(hosts_[0].disk.get_used_bytes_without(kReservedNoticesName), 36 * kKiB);
+  EXPECT_LT(hosts_[0].disk.get_used_bytes(), 36 * kKiB);
   EXPECT_EQ(get_error_code(write_batch(0, batch_)), ErrorCode::kFenced);
   commit_bytes(500, kMiB);
   EXPECT_TRUE(has_bytes(read_content(0), content_));
@@ -320,7 +320,7 @@ TEST_F(DataServerTest, CompactionKeepsBatchThatArrivesAtAnyInstant) {
     hosts_[0].disk.restore_snapshot(files);
     get_value(start_server(0));
     simulator_.run_for(delay);
-    compacted_count += hosts_[0].disk.get_used_bytes_without(kReservedNoticesName) < 100000 ? 1 : 0;
+    compacted_count += hosts_[0].disk.get_used_bytes() < 100000 ? 1 : 0;
     get_value(write_batch(0, batch_));
     simulator_.run_for(50ms);
     ASSERT_EQ(get_error_code(confirm_batches(0, {1, 1, 0}, 1)), std::nullopt) << delay.count();

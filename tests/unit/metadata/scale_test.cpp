@@ -102,14 +102,6 @@ TEST_P(ScaleTest, EveryClientReopensAFileAndAnnouncesAWrite) {
   close_layouts(open_on_writers("/file"));
   std::vector<pb::Open::Reply> opens;
   measure_step("reopens", [&] { opens = open_on_writers("/file"); });
-  measure_step("write notices", [&] {
-    call_from_writers<pb::LayoutGet>([&](size_t index) {
-      pb::LayoutGet::Request request = make_get_request(opens[index].layout(), pb::IOMODE_NONE, {});
-      request.set_known_epoch(opens[index].layout().placement().epoch());
-      request.set_announced_end((index + 1) * kMiB);
-      return request;
-    });
-  });
   measure_step("closes", [&] { close_layouts(opens); });
   EXPECT_EQ(get_status().layout_count(), 0);
 }

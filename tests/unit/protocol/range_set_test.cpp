@@ -27,7 +27,7 @@ Bytes convert_to_bytes(const RangeSet& ranges) {
   return bytes;
 }
 
-RC_GTEST_PROP(RangeSetTest, MatchesABitmapAndReductionsAreSupersetsOrSubsets, ()) {
+RC_GTEST_PROP(RangeSetTest, MatchesABitmapAndReductionsAreSupersets, ()) {
   RangeSet ranges;
   Bytes expected;
   for (int step = 0; step < 60; ++step) {
@@ -47,21 +47,13 @@ RC_GTEST_PROP(RangeSetTest, MatchesABitmapAndReductionsAreSupersetsOrSubsets, ()
   RangeSet superset = ranges;
   superset.fill_shortest_gaps(max_count);
   RC_ASSERT((convert_to_bytes(superset) & expected) == expected);
-  RangeSet subset = ranges;
-  subset.remove_shortest_ranges(max_count);
-  RC_ASSERT((convert_to_bytes(subset) | expected) == expected);
-  for (const RangeSet& reduced : {superset, subset}) {
-    RC_ASSERT(reduced.get_ranges().size() == std::min(max_count, ranges.get_ranges().size()));
-  }
+  RC_ASSERT(superset.get_ranges().size() == std::min(max_count, ranges.get_ranges().size()));
 }
 
-TEST(RangeSetTest, ReductionsKeepTheLongestGapsAndRanges) {
+TEST(RangeSetTest, AReductionKeepsTheLongestGaps) {
   RangeSet ranges({{100, 101}, {0, 10}, {11, 13}, {50, 70}});
-  RangeSet superset = ranges;
-  superset.fill_shortest_gaps(2);
-  EXPECT_EQ(superset.format_ranges(), "0-13,50-101");
-  ranges.remove_shortest_ranges(2);
-  EXPECT_EQ(ranges.format_ranges(), "0-10,50-70");
+  ranges.fill_shortest_gaps(2);
+  EXPECT_EQ(ranges, RangeSet({{0, 13}, {50, 101}}));
 }
 
 }  // namespace

@@ -30,10 +30,7 @@ TEST_F(RecallTest, CommitsBeforeItReturnsAndKeepsOtherRanges) {
   wait_for_returns(1);
   EXPECT_EQ(file.view.size(), 4);
   ASSERT_THAT(run_task(write_bytes(handle, 100, "outside")), is_ok());
-  const auto requests = metadata.get_requests<pb::LayoutGet>();
-  ASSERT_EQ(requests.size(), 1);  // The write notice, which asks for no segment.
-  EXPECT_EQ(requests[0].iomode(), pb::IOMODE_NONE);
-  EXPECT_EQ(requests[0].announced_end(), 107);
+  EXPECT_TRUE(metadata.get_requests<pb::LayoutGet>().empty());
   expect_write_to_need_grant();
 }
 

@@ -43,10 +43,7 @@ TEST_F(WriteTest, CloseCommitsInOneRequest) {
   EXPECT_EQ(commits[0].end_offset(), 14);
   EXPECT_THAT(commits[0].stripes(), testing::ElementsAre(0));
   EXPECT_EQ(count_data_requests<pb::Confirm>(), 0);
-  const auto requests = metadata.get_requests<pb::LayoutGet>();
-  ASSERT_EQ(requests.size(), 1);  // The write notice, which asks for no segment.
-  EXPECT_EQ(requests[0].iomode(), pb::IOMODE_NONE);
-  EXPECT_EQ(requests[0].announced_end(), 14);
+  EXPECT_TRUE(metadata.get_requests<pb::LayoutGet>().empty());
 }
 
 TEST_F(WriteTest, CloseSendsTheBatchesOfOtherHandlesWithoutCommittingThem) {
@@ -279,10 +276,8 @@ TEST_F(WriteTest, ConcurrentAppendsGetDisjointOffsetsUnderOneExclusiveLayout) {
   EXPECT_EQ(run_task(std::move(second)).value(), 7);
   ASSERT_THAT(run_task(handle->close()), is_ok());
   const auto requests = metadata.get_requests<pb::LayoutGet>();
-  ASSERT_EQ(requests.size(), 2);
+  ASSERT_EQ(requests.size(), 1);
   EXPECT_EQ(requests[0].iomode(), pb::IOMODE_EXCLUSIVE);
-  EXPECT_EQ(requests[1].iomode(), pb::IOMODE_NONE);  // The notice of the first append.
-  EXPECT_EQ(requests[1].announced_end(), 7);
   EXPECT_EQ(load_contents(), "headonetwo");
 }
 

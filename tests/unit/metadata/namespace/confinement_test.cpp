@@ -55,7 +55,8 @@ TEST_F(ConfinementTest, OldTicketCannotMarkARewrittenFile) {
   pb::MarkIncomplete::Request request;
   request.set_ticket(layout.ticket());
   request.set_last_stamp(INT64_MAX);
-  *request.add_lost_ranges() = encode_range({0, 4});
+  request.set_is_incomplete(true);
+  *request.mutable_lost_range() = encode_range({0, 4});
   ASSERT_TRUE(user_->call<pb::MarkIncomplete>(request));
   EXPECT_FALSE(get_value(writer.stat_path("/file")).is_incomplete());
 }

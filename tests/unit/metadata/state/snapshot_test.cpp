@@ -194,7 +194,7 @@ TEST(SnapshotTest, SnapshotsAndBackupsKeepTheIncompleteMark) {
                                  )pb")};
   State state;
   ASSERT_TRUE(restore_snapshot(prepare_restore("", records).value(), state));
-  EXPECT_EQ(state.files.at(5).lost_ranges.format_ranges(), "4-8");
+  EXPECT_EQ(get_losses(state.files.at(5)).unrecorded_write.range, (ByteRange{4, 8}));
   EXPECT_EQ(state.files.at(5).truncate_time, 800);
   EXPECT_THAT(state.incomplete_file_ids, testing::ElementsAre(5));
 

@@ -1,0 +1,150 @@
+#include "metadata/namespace/rewrite_checker.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/task_group.h"
+
+namespace leasefs::metadata {
+namespace {
+
+constexpr Duration kRewriteCheckTimeout = 5s;
+constexpr Duration kRegistrationPollInterval = 50ms;
+constexpr size_t kMaxBackgroundCheckCount = 16;
+constexpr size_t kMaxRunningStripeCheckCount = 256;
+// A commit during a check invalidates its result.
+constexpr int kMaxRewriteCheckAttemptCount = 3;
+
+auto make_missing_rewrite_error(FileId file_id, uint32_t stripe) {
+  return make_error(ErrorCode::kDataLost, "stripe {} of file {} is not rewritten", stripe, file_id);
+}
+
+}  // namespace
+
+RewriteChecker::RewriteChecker(Term& term, DataServers& servers)
+    : term_(term),
+      servers_(servers),
+      check_finished_(term.runtime),
+      background_permits_(term.runtime, kMaxBackgroundCheckCount) {
+  term.add_observer([this](const Effects& effects) {
+    for (const auto& removed : effects.removed_layouts) start_check(removed.file_id);
+    for (const File& file : effects.deleted_files) checked_change_counts_.erase(file.id);
+  });
+}
+
+void RewriteChecker::start_check(FileId file_id) {
+  if (!term_.state.loss_file_ids.contains(file_id)) return;
+  const File& file = term_.state.files.at(file_id);
+  if (file.open_transaction_count == 0 && get_losses(file).unreported_layout_ids.empty() &&
+      may_be_rewritten(file, false)) {
+    scope_.spawn(check_in_background(file_id));
+  }
+}
+
+Task<> RewriteChecker::check_in_background(FileId file_id) {
+  co_await sleep_for(term_.runtime, 0s);  // An observer must not write a record.
+  const auto permit = co_await background_permits_.acquire();
+  // After a failure, the next call that the state would refuse checks again.
+  std::ignore = co_await clear_if_rewritten(file_id);
+}
+
+bool RewriteChecker::may_be_rewritten(const File& file, bool are_writers_flushed) const {
+  const LossState& losses = get_losses(file);
+  const uint64_t* checked_change_count = find_value(checked_change_counts_, file.id);
+  if (!losses.has_loss() || file.size == 0 || file.size < losses.lost_end ||
+      (checked_change_count != nullptr && *checked_change_count == file.change_count)) {
+    return false;
+  }
+  return are_writers_flushed || losses.unreported_layout_ids.empty() ||
+         std::ranges::none_of(file.layout_ids, [&](LayoutId layout_id) {
+           const Layout& layout = term_.state.layouts.at(layout_id);
+           return layout.may_write && layout.first_layout_id < losses.first_later_layout_id;
+         });
+}
+
+Task<Status> RewriteChecker::clear_if_rewritten(FileId file_id, bool are_writers_flushed) {
+  while (running_file_ids_.contains(file_id)) co_await check_finished_.wait(file_id);
+  running_file_ids_.insert(file_id);
+  const absl::Cleanup on_exit = [this, file_id] {
+    running_file_ids_.erase(file_id);
+    check_finished_.notify_key(file_id);
+  };
+  std::optional<uint64_t> rewritten_change_count;
+  for (int attempt_count = 0;; ++attempt_count) {
+    const File* file = term_.state.find_file(file_id);
+    if (file == nullptr || !may_be_rewritten(*file, are_writers_flushed)) co_return Status();
+    const uint64_t change_count = file->change_count;
+    if (rewritten_change_count == change_count) break;
+    if (attempt_count == kMaxRewriteCheckAttemptCount) co_return Status();
+    const Status status = co_await check_file(*file);
+    term_.runtime.reach_fault_point("rewrite_checked");
+    if (status) {
+      rewritten_change_count = change_count;
+    } else if (status.error().code != ErrorCode::kDataLost) {
+      co_return status;
+    } else if (term_.state.find_file(file_id) != nullptr) {
+      checked_change_counts_[file_id] = change_count;
+    }
+  }
+  spdlog::info("file {} has been rewritten since its loss, and is complete", file_id);
+  checked_change_counts_.erase(file_id);
+  stored::Record record;
+  add_loss_removal(record, file_id);
+  term_.write_record(std::move(record));
+  co_return Status();
+}
+
+Task<Status> RewriteChecker::check_file(const File& file) {
+  const LossState& losses = get_losses(file);
+  const Striping striping = file.placement.get_striping();
+  pb::CheckRewrite::Request request;
+  request.set_file_id(file.id);
+  request.set_stripe_unit(striping.stripe_unit);
+  request.set_stripe_count(striping.stripe_count);
+  request.set_end_offset(file.size);
+  request.set_first_layout_id(losses.first_later_layout_id);
+  request.mutable_excluded_layout_ids()->Add(losses.excluded_layout_ids.begin(),
+                                             losses.excluded_layout_ids.end());
+  const uint64_t stripe_count =
+      std::min<uint64_t>(striping.stripe_count, ((file.size - 1) / striping.stripe_unit) + 1);
+  // Most files fail at their first byte, and the other servers then need not load an index.
+  CO_RETURN_IF_ERROR(co_await check_stripe(request, 0));
+  TaskGroup checks(term_.runtime, kMaxRunningStripeCheckCount);
+  for (uint32_t stripe = 1; stripe < stripe_count; ++stripe) {
+    co_await checks.start_task(check_stripe(request, stripe));
+  }
+  co_return co_await checks.finish();
+}
+
+Task<Status> RewriteChecker::check_stripe(pb::CheckRewrite::Request request, uint32_t stripe) {
+  const File* file = term_.state.find_file(request.file_id());
+  if (file == nullptr || file->stripes[stripe].version == 0) {
+    co_return make_missing_rewrite_error(request.file_id(), stripe);
+  }
+  request.set_stripe(stripe);
+  request.set_min_version(file->stripes[stripe].version);
+  const StripePlacement placement = file->placement.stripes[stripe];
+  for (const ReplicaPlacement& replica : placement.replicas) {
+    // After a failover, the servers need a moment to register.
+    while (servers_.get_server(replica.server_id).health == Health::kConnecting &&
+           term_.get_age() < kRewriteCheckTimeout) {
+      co_await sleep_for(term_.runtime, kRegistrationPollInterval);
+    }
+    const RegisteredServer& server = servers_.get_server(replica.server_id);
+    if (!server.is_up() || !server.is_connected()) continue;
+    const rpc::ChannelPointer channel = server.channel;
+    const auto response = co_await channel->call<pb::CheckRewrite>(request, kRewriteCheckTimeout);
+    if (!response) continue;
+    if (response->reply.is_rewritten()) co_return Status();
+    co_return make_missing_rewrite_error(request.file_id(), stripe);
+  }
+  co_return make_error(
+      ErrorCode::kRetryLater,
+      "file {} has lost writes, and no replica of its stripe {} can tell whether it "
+      "has been rewritten",
+      request.file_id(), stripe);
+}
+
+}  // namespace leasefs::metadata
