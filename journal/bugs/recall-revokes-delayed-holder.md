@@ -26,4 +26,4 @@ Using LAYOUTERROR as the signal would have covered only the first form.
 **Tests.** `DelayedCommitScenario` in `tests/simulation/scenarios/delayed_commit_test.cpp`; two of its cases check the bounds.
 The first version of the slow link case had 256 KiB/s, and still failed with the fix: the servers' first grants queued more than a lease of data on their own links,
 and no batch was acknowledged. That is a separate, open defect, in `bug-slow-uplink-livelock.md`.
-`KnownIssueHolderBehindVerySlowLinksLosesItsWrites` asserts that loss.
+`HolderThatSeesNoByteAcknowledgedIsRevoked` asserts that loss, which [does not occur with TCP](../eviction-timeout.md#known-issues).

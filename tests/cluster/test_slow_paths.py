@@ -85,6 +85,24 @@ def test_file_leaves_a_server_behind_a_slow_link(
     assert client.read_file("/file0") == data
 
 
+@pytest.mark.parametrize("callback", ["recall", "flush"])
+def test_holder_behind_links_that_queue_more_than_a_lease_keeps_its_writes(
+        start_routed_cluster: Callable[..., RateLimitedCluster], callback: str) -> None:
+    """The links need 25 s for the partial batches, and drop no packet."""
+    cluster, data = start_routed_cluster(4, 100 * MIB), os.urandom(200 << 10)
+    holder, other = (cluster.start_client(name).open_file(
+        "/file", "rw", striping={"stripe_count": 64}) for name in ("holder", "other"))
+    for node in cluster.list_nodes("ds"):
+        subprocess.run(f"tc qdisc replace dev {node} root tbf rate 2mbit burst 16k latency 60s"
+                       .split(), check=True)
+    for stripe in range(64):
+        holder.write(stripe * MIB, data)
+    if callback == "recall":
+        assert cluster.run_json_command("recall", "/file")["revoked_count"] == 0
+    assert other.read(0, 4) == data[:4]
+    holder.close()
+
+
 def test_recall_does_not_revoke_clients_that_pause_after_congestion(
         start_routed_cluster: Callable[..., RateLimitedCluster]) -> None:
     """The pauses last up to 56 s, and a holder reports its commit for half of its timeout."""
