@@ -32,7 +32,9 @@ pb::Read::Request make_stripe_read(const Striping& striping, uint32_t stripe,
                                    const pb::FileView& view) {
   pb::Read::Request request;
   request.set_stripe(stripe);
-  request.set_min_version(view.stripe_versions(static_cast<int>(stripe)));
+  if (std::cmp_less(stripe, view.stripe_versions_size())) {  // A view omits trailing zeros.
+    request.set_min_version(view.stripe_versions(static_cast<int>(stripe)));
+  }
   const uint64_t step = uint64_t{striping.stripe_unit} * striping.stripe_count;
   // One unit beyond the size shows data that should have been discarded.
   for (uint64_t offset = uint64_t{stripe} * striping.stripe_unit; offset < view.size() + step;
