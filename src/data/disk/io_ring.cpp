@@ -103,6 +103,13 @@ void IoRing::reap_completions() {
   }
   if (completions.empty()) return;
   running_count_ -= completions.size();
+  // The kernel cancels an operation for which it cannot start a worker thread, as at RLIMIT_NPROC
+  // or pids.max. That says nothing about the disk.
+  for (auto& [operation, result] : completions) {
+    if (result != -ECANCELED) continue;
+    const ssize_t size = operation->run_system_call();
+    result = size < 0 ? -errno : static_cast<int>(size);
+  }
   runtime_.run_locked([&] {
     for (auto& [operation, result] : completions) {
       if (result == -EINTR || result == -EAGAIN || !operation->handle_completion(result)) {

@@ -18,7 +18,8 @@ class IoRing {
 
     // Called on the ring's thread.
     virtual void prepare_entry(io_uring_sqe& entry) = 0;
-    // Makes the equivalent system call, where there is no ring. Returns its result and sets errno.
+    // Makes the equivalent system call, where there is no ring or the ring has no worker thread.
+    // Returns its result and sets errno.
     virtual ssize_t run_system_call() = 0;
     // Called under the runtime's mutex with a byte count or -errno. Returns false to be prepared
     // and submitted again, as after a short transfer.
