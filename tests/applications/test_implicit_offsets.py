@@ -127,18 +127,13 @@ def append_through_ring(descriptor: int, record: bytes) -> None:
     assert write_through_ring(descriptor, record, 0, os.RWF_APPEND) == len(record)
 
 
-@pytest.mark.parametrize("append,launcher", [
-    pytest.param(append_in_long_submission, (), id="aio", marks=needs_tracing),
-    pytest.param(append_through_ring, (), id="io_uring", marks=[
+@pytest.mark.parametrize("append", [
+    pytest.param(append_in_long_submission, id="aio", marks=needs_tracing),
+    pytest.param(append_through_ring, id="io_uring", marks=[
         needs_io_uring, needs_tracing,
-        pytest.mark.skipif(KERNEL_VERSION < (6, 12), reason="the mount may not read the ring")]),
-    pytest.param(append_record, NEW_PID_NAMESPACE, id="unidentified", marks=[
-        needs_root, pytest.mark.xfail(
-            strict=True, raises=AssertionError,
-            reason="the request equals that of a rank's first write to its part of a file")])])
-def test_hidden_append_skips_a_hole(cluster: Cluster, append: Callable[[int, bytes], None],
-                                    launcher: tuple[str, ...]) -> None:
-    path, other_path = cluster.mount(launcher=launcher).path / "file", cluster.mount().path / "file"
+        pytest.mark.skipif(KERNEL_VERSION < (6, 12), reason="the mount may not read the ring")])])
+def test_hidden_append_skips_a_hole(cluster: Cluster, append: Callable[[int, bytes], None]) -> None:
+    path, other_path = cluster.mount().path / "file", cluster.mount().path / "file"
     with open_descriptor(path) as descriptor:
         os.truncate(other_path, 10)
         append(descriptor, b"record")

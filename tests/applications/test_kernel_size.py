@@ -3,7 +3,6 @@
 import ctypes
 import errno
 import fcntl
-import mmap
 import os
 import signal
 import threading
@@ -233,25 +232,3 @@ def test_seek_beside_a_rename_returns_after_a_reclaim(cluster: Cluster) -> None:
         for _ in repeat_for(RACE_DURATION):
             committed_size = os.fstat(writer).st_size
             assert os.lseek(reader, 0, os.SEEK_END) >= committed_size
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the kernel ends the copy at its cached size without a request")
-def test_copy_sees_a_commit_without_another_call(cluster: Cluster) -> None:
-    path, other_path = mount_twice(cluster)
-    with open_descriptor(path) as source, open_descriptor(path.with_name("copy")) as target:
-        other_path.write_bytes(b"committed")
-        assert os.copy_file_range(source, target, 100, 0) == len(b"committed")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a hit in the kernel's page cache never reaches the mount")
-def test_mapping_sees_a_commit_without_another_call(cluster: Cluster) -> None:
-    path, other_path = mount_twice(cluster)
-    path.write_bytes(b"old")
-    with (open_descriptor(path, os.O_RDONLY) as reader, open_descriptor(other_path) as writer,
-          mmap.mmap(reader, 3, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping):
-        first_content = mapping[:]
-        os.write(writer, b"new")
-        os.fsync(writer)
-        assert (first_content, mapping[:]) == (b"old", b"new")

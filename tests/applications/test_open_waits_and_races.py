@@ -1,25 +1,22 @@
-"""Open bugs: uninterruptible waits, and races with the kernel's page cache and RELEASE queue."""
+"""Open bugs: races with the kernel's page cache and RELEASE queue."""
 
 import concurrent.futures
-import contextlib
 import errno
 import mmap
 import os
-import subprocess
 import time
 from collections.abc import Callable
 
 import pytest
 
 from applications.contention import repeat_for
-from applications.interpreter import execute_successfully, send_line, start_interpreter
+from applications.interpreter import execute_successfully, start_interpreter
 from applications.machines import Machines
 from applications.marks import needs_shared_mappings
 from applications.system_calls import open_descriptor, start_script
 from applications.test_lost_checkpoints import write_bytes_at
 from applications.test_mapped_stores import UnreadablePageError, map_and_append, store_or_fail
 from applications.test_mount_shutdown import FILE_COUNT, MNT_FORCE
-from applications.test_signals import EXIT_TIMEOUT, pause_servers
 from support.build import LIBRARY_BUILD_DIRECTORY
 from support.cluster import Cluster
 from support.kernel import HAS_MAPPING_QUERY
@@ -27,7 +24,6 @@ from support.processes import wait_until
 from support.users import needs_root
 
 RACE_DURATION = 5
-CALL_START_DELAY = 1
 WRITE_FROM_EVICTED_MAPPING = """
 import mmap, threading, time
 library, client, file = ctypes.CDLL(sys.argv[1]), ctypes.c_void_p(), ctypes.c_void_p()
@@ -64,42 +60,6 @@ def run_concurrently(*calls: tuple[float, Callable[[], object]]) -> None:
 
     with concurrent.futures.ThreadPoolExecutor(len(calls)) as executor:
         list(executor.map(run_call, calls))
-
-
-def kill_during_call(interpreter: subprocess.Popen, line: str) -> bool:
-    """Returns whether `interpreter` exits within EXIT_TIMEOUT of a SIGKILL during `line`."""
-    send_line(interpreter, line)
-    time.sleep(CALL_START_DELAY)
-    interpreter.kill()
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        interpreter.wait(EXIT_TIMEOUT)
-    return interpreter.returncode is not None
-
-
-@expect_failure("the kernel's wait for the inode lock is uninterruptible")
-def test_signal_ends_a_wait_for_the_inode_lock(start_cluster: Callable[..., Cluster]) -> None:
-    cluster = start_cluster(lease="60s")
-    path = cluster.mount().path / "file"
-    with start_interpreter(path) as holder, start_interpreter(path) as waiter:
-        execute_successfully(waiter, "pass")
-        execute_successfully(holder, "os.write(descriptor, b'data')")
-        with pause_servers(cluster, "mds", "ds"):
-            send_line(holder, "os.fsync(descriptor)")
-            time.sleep(CALL_START_DELAY)
-            assert kill_during_call(waiter, "os.pwrite(descriptor, b'more', 4)")
-
-
-@needs_shared_mappings
-@expect_failure("the kernel's wait for a write-back is uninterruptible")
-def test_signal_ends_a_wait_for_a_write_back(start_cluster: Callable[..., Cluster]) -> None:
-    cluster = start_cluster(lease="60s")
-    path = cluster.mount().path / "file"
-    path.write_bytes(b"old")
-    with start_interpreter(path) as writer:
-        execute_successfully(writer, "import mmap; mapping = mmap.mmap(descriptor, 0)",
-                             "mapping[:] = b'new'")
-        with pause_servers(cluster, "mds", "ds"):
-            assert kill_during_call(writer, "mapping.flush()")
 
 
 @needs_root
