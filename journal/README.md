@@ -34,6 +34,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [metadata-scale](metadata-scale.md) | An index of exclusive ranges | 16,000 exclusive grants in 1.6 s, from 60 |
 | [renewal-cost](renewal-cost.md) | RENEW prefetches its layouts | Half of the handler's time |
 | [metadata-restore](metadata-restore.md) | A restore number, and moved replicas join as retired | Four ways to lose or mix data are closed |
+| [restore-decides-once](restore-decides-once.md) | A restore compares each file with all replicas once, and moves the differing ones to lost+found; the journal is archived continuously | A wrong backup deletes nothing; a backup is 0.1 s old |
 | [etcd-members](etcd-members.md) | Members without a quorum start in the order of their logs | An old disk loses no entry; a second restart waits for a dead member |
 | [grpc-resolver](grpc-resolver.md) | gRPC resolves names with `getaddrinfo` | No listening socket is shut down, as in one start of ten before |
 | [small-operations](small-operations.md) | Nothing; appends do not wait for more records | Only removals would have gained |
@@ -163,8 +164,6 @@ Open:
 - [Open: what the kernel decides without the mount](bugs/kernel-caches-open.md)
 - [Large write calls get `ENOSPC` early on many small disks (open)](bugs/large-writes-on-many-disks.md)
 - [The last mapped page: stores vanished, and zeros replaced saved bytes (open)](bugs/last-mapped-page.md)
-- [After a restore, a late report of a new stripe leaves the file incomplete (open)](bugs/late-new-stripe-leaves-mark.md)
-- [A restore of a later backup prefers a replica from before the previous restore (open)](bugs/later-backup-adopts-older-history.md)
 - [Writes at a memory limit abort the program (open)](bugs/library-at-memory-limit.md)
 - [Three cases that space grants do not cover (open)](bugs/limits-of-space-grants.md)
 - [A modified client passes a byte quota (open)](bugs/modified-client-passes-quota.md)
@@ -179,10 +178,6 @@ Open:
 - [A data server without a running peer clock accepts an expired ticket (open)](bugs/peer-clock-limits.md)
 - [The replacement of a hung disk was not used (open)](bugs/replacement-of-hung-disk-unused.md)
 - [After a restart, a reassigned copy can return to its full disk and stall (open)](bugs/restart-during-reassigned-copy.md)
-- [A restore misses a disk that was replaced under an earlier release (open)](bugs/restore-after-old-disk-replacement.md)
-- [A restore marks an intact sparse file that lacks one mirror (open)](bugs/restore-marks-sparse-file-with-one-mirror.md)
-- [A restore narrows the mode of a trashed file whose directory was renamed (open)](bugs/restore-narrows-file-of-renamed-directory.md)
-- [A second restore of one backup replaces a commit with a replica of the older history (open)](bugs/second-restore-prefers-older-history.md)
 - [A rank's own pread or pwrite counted as a call of ompio (partly fixed)](bugs/stale-ompio-address.md)
 - [A node acts on a stopped clock until its next message (partly fixed)](bugs/stopped-clocks.md)
 - [syncfs commits nothing (open)](bugs/syncfs.md)
@@ -394,6 +389,12 @@ Fixed; an entry names any part that remains:
 - [A resize of a mapped file stalled the whole mount](bugs/resize-probe-stall.md)
 - [A restart of the target blocked its rebuild](bugs/restart-during-rebuild.md)
 - [A restart of all targets of a stalled merge blocked commits](bugs/restart-during-stalled-merge.md)
+- [After a restore, a late report of a new stripe leaves the file incomplete (superseded)](bugs/late-new-stripe-leaves-mark.md)
+- [A restore of a later backup prefers a replica from before the previous restore (superseded)](bugs/later-backup-adopts-older-history.md)
+- [A restore misses a disk that was replaced under an earlier release (superseded)](bugs/restore-after-old-disk-replacement.md)
+- [A restore marks an intact sparse file that lacks one mirror (superseded)](bugs/restore-marks-sparse-file-with-one-mirror.md)
+- [A restore narrows the mode of a trashed file whose directory was renamed (superseded)](bugs/restore-narrows-file-of-renamed-directory.md)
+- [A second restore of one backup replaces a commit with a replica of the older history (superseded)](bugs/second-restore-prefers-older-history.md)
 - [After a restore, a stripe on absent disks read as zeros](bugs/restore-absent-disks.md)
 - [A restore combined later bytes with the backup's set-user-ID bit, or dropped its mark](bugs/restore-adopted-attributes.md)
 - [After a restore, a stripe on a removed disk read as zeros](bugs/restore-after-disk-removal.md)
@@ -416,7 +417,7 @@ Fixed; an entry names any part that remains:
 - [A restore marked an intact file whose writer was killed](bugs/restore-marks-intact-file.md)
 - [Disks that were replaced before the backup marked intact files](bugs/restore-misdates-disk-replacement.md)
 - [A restore compares a trashed file with an outdated path restriction](bugs/restore-misjudges-trashed-file.md)
-- [After a restore, a partly deleted file read as zeros (open for files of earlier releases)](bugs/restore-of-partly-deleted-file.md)
+- [After a restore, a partly deleted file read as zeros](bugs/restore-of-partly-deleted-file.md)
 - [A disk from before a restore overrode later commits](bugs/restore-old-disk.md)
 - [A restore purged a file that had been undeleted](bugs/restore-purges-undeleted-file.md)
 - [A restore set aside every replica of a file that was open before an upgrade](bugs/restore-rejects-file-open-during-upgrade.md)
@@ -511,6 +512,7 @@ Fixed; an entry names any part that remains:
 | [preload-delegations](preload-delegations.md) | All of it; the library is removed | [write-ring](write-ring.md) |
 | [failure-stall](failure-stall.md) | The spare servers, and one stripe per server | [placement-rings](placement-rings.md) |
 | [metadata-size](metadata-size.md), [replica-index](replica-index.md) | The limit of 1 GiB, and the index of empty stripes | [placement-rings](placement-rings.md) |
+| [metadata-restore](metadata-restore.md), and the bug entries on restores | The merge of replicas while clients run, with its marks and permission records; the restore number remains | [restore-decides-once](restore-decides-once.md) |
 | [repair-planning](repair-planning.md) | The scan of all files | [replica-index](replica-index.md) |
 | [write-ordering](write-ordering.md) | The wait on every call, for regular patterns | [stamp-leases](stamp-leases.md) |
 | [writable-handle-reads](writable-handle-reads.md) | The commit before a read by a file's only writer | [own-writes](own-writes.md) |

@@ -1,4 +1,4 @@
-# A restore of a later backup prefers a replica from before the previous restore (open)
+# A restore of a later backup prefers a replica from before the previous restore (superseded)
 
 Found by an independent tester, a model. It is a regression of 56802c8.
 

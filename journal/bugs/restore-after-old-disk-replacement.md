@@ -1,4 +1,4 @@
-# A restore misses a disk that was replaced under an earlier release (open)
+# A restore misses a disk that was replaced under an earlier release (superseded)
 
 **Found by** reading [the fix for replaced disks](restore-after-disk-replacement.md). A stripe gets its first data after the backup, and all its
 disks are then replaced while their servers run an earlier release. After the restore, the stripe reads as zeros.

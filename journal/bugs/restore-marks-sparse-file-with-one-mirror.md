@@ -1,4 +1,4 @@
-# A restore marks an intact sparse file that lacks one mirror (open)
+# A restore marks an intact sparse file that lacks one mirror (superseded)
 
 **Found by** an independent tester, a model. A sparse file was written after the backup. One of its replicas was then moved away, as documented for an
 unreadable one, or its disk was an older copy. After the restore, the file was incomplete. `accept-loss` makes it readable, and no byte is lost.

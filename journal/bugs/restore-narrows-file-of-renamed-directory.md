@@ -1,4 +1,4 @@
-# A restore narrows the mode of a trashed file whose directory was renamed (open)
+# A restore narrows the mode of a trashed file whose directory was renamed (superseded)
 
 Found by an independent tester, a model. It is a regression of 53317be, and a [known cost](restore-misjudges-trashed-file.md) of it.
 

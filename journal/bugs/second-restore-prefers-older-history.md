@@ -1,4 +1,4 @@
-# A second restore of one backup replaces a commit with a replica of the older history (open)
+# A second restore of one backup replaces a commit with a replica of the older history (superseded)
 
 Found by an independent tester, a model. The cause is older than 5294ec4, but its count records let ordinary writes trigger it.
 
