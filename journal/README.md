@@ -22,6 +22,8 @@ Some decisions have been [superseded](#superseded-decisions).
 | [truncate-order](truncate-order.md) | A truncate recalls the range beyond the new size | Uncommitted writes no longer reappear; at most N callbacks for N ranks, where flushing needs N * N / 2 |
 | [clock-violations](clock-violations.md) | A probe before each commit, and a drift allowance that narrows to the measured rate | A stopped clock fails the commit; it had reordered 10 of 10 writes |
 | [incomplete-mark](incomplete-mark.md) | A mount reports the ranges of lost writes, and the file keeps them | Lost bytes give `EIO` in place of zeros, and the file cannot be renamed |
+| [eviction-timeout](eviction-timeout.md) | Tickets expire after a lease; the lease ends after 120 s or on a conflict | A stall of 100 s costs no write or lock, where 13 s had |
+| [hard-mount](hard-mount.md) | The calls of a mount wait through an outage, and log the reason | No timeout loses the writes of a program that ignores errors |
 | [space-grants](space-grants.md) | The metadata server grants space per layout and stripe | A full cluster fails `write` within 0.8 s, where only `close` had failed; no added request on a cluster with room |
 
 ## Metadata server
