@@ -99,7 +99,7 @@ fuzz:
 	cmake --build --preset fuzz --target fuzzers
 	ctest --test-dir build/fuzz -L fuzz -j $(CORE_COUNT) --output-on-failure
 
-# clang-tidy checks the unity batches, which takes a fifth of the time. A second pass checks that
+# clang-tidy checks the unity batches, which is several times faster. A second pass checks that
 # each file compiles by itself, and runs the checks that depend on which file is the main one.
 lint: build-all
 	@$(INSTALL_PACKAGES) lint

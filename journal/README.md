@@ -139,7 +139,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [source-tree](source-tree.md) | Subdirectories, one backoff and task group, an annotated mutex | Lock errors fail the build; one allocator mismatch was introduced and fixed |
 | [mpi-io-settings](mpi-io-settings.md) | Hints for ROMIO in the packages | Behind 2 ms, MPICH at 59 to 77% of `pwrite`, from 10 to 13%; the default is unchanged |
 | [release-checks](release-checks.md) | Compilers run at idle priority beside the tests | CI in under 20 minutes |
-| [ci-time](ci-time.md) | More workers, the longest tests first, unity builds, shared caches | Half the compile time, and a fifth of that of clang-tidy |
+| [ci-time](ci-time.md) | More workers, the longest tests first, unity builds, shared caches | Half the compile time, and a third of that of clang-tidy |
 
 ## Bugs
 

@@ -29,8 +29,8 @@ about 40 workers would only take the slack from the fault tests. `GOMAXPROCS=2` 
 | `etcd_test`, `data_test` and `metadata_test` have four shards | They took 122, 51 and 53 s, too long for `make test-quick` |
 | The sanitizer pass runs beside the other tests, with 12 workers | Its whole time, if its build is cached |
 | Unity builds, in batches of 8 files | 1,930 instead of 4,180 CPU-s |
-| clang-tidy reads the batches | 37 and 51 s for two batches, instead of about 240 s |
-| clang-tidy's results are cached by the hash of all inputs | An unchanged file costs only its share of one `clang-scan-deps` run |
+| clang-tidy reads the batches | 2,500 CPU-s, and about 3,500 for the second pass (from 350 of its files), instead of about 18,000 |
+| clang-tidy's results are cached by the hash of all inputs | An unchanged tree takes 3 s for the batches |
 | ccache gets `base_dir` from the Makefile, and no object holds the checkout's path | In another directory, 126 of 127 objects were hits. The last had a path in a macro, and now finds it at run time |
 | The earlier releases' programs are cached by commit | Three builds |
 | etcd's directories are on tmpfs | No time; it costs about 0.2 CPU-s for each cluster. It keeps other tests' syncs from expiring a leader lease |
