@@ -7,6 +7,7 @@ import pytest
 from cluster.workloads import Checkpoint, ExpectedFiles, expect_error, run_benchmark, scale_count
 from support import failures
 from support.client import ErrorCode
+from support.metrics import fetch_metrics
 from support.processes import wait_until
 from support.protocol import ManualSession, Protocol
 
@@ -79,6 +80,23 @@ def test_ticket_expires_without_any_message(start_cluster):
     cluster.kill_nodes(*cluster.list_nodes("mds"))
     time.sleep(LEASE * 1.001)
     assert 0 not in replay[0].replay_ticket(*replay[1:])
+
+
+@pytest.mark.parametrize("size", [0, 1 << 30])
+def test_truncate_that_does_not_shrink_fences_the_layout_that_it_recalls(cluster, size):
+    _, file, replay = open_replayable_file(cluster)
+    cluster.start_client().open_file("/file", "w").truncate(size)
+    assert_fenced(*replay)
+    file.write(0, b"later")
+    file.close()
+
+
+@pytest.mark.parametrize("pattern", ["segmented", "strided", "grid"])
+def test_undisturbed_checkpoint_needs_no_fence(cluster, pattern):
+    run_benchmark(cluster, "checkpoint", "--clients=32", "--size=32M", f"--pattern={pattern}",
+                  "--keep")
+    metrics = fetch_metrics(cluster, cluster.get_active_metadata_server())
+    assert metrics["leasefs_metadata_fences_total"] == 0
 
 
 def test_exclusive_grant_fences_a_layout_that_was_closed(cluster):

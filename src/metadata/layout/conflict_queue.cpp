@@ -102,6 +102,7 @@ AccessRequest AccessRequest::make_truncate(const File& file, uint64_t size, Layo
           .tolerated_iomode = pb::IOMODE_READ,
           .recalls_only_writer = size > file.size,
           .changes_size = true,
+          .is_truncate = true,
           .exempt_layout_id = layout_id};
 }
 
@@ -111,6 +112,20 @@ AccessRequest AccessRequest::make_recall(FileId file_id, ByteRange range, Client
           .iomode = pb::IOMODE_EXCLUSIVE,
           .tolerated_iomode = pb::IOMODE_NONE,
           .only_client_id = client_id};
+}
+
+ConflictQueue::ConflictQueue(Term& term, Recalls& recalls, Fences& fences)
+    : term_(term),
+      recalls_(recalls),
+      fences_(fences),
+      claim_left_(term.runtime),
+      resumption_permits_(term.runtime, kResumptionGroupSize) {
+  term.add_observer([this](const Effects& effects) {
+    for (const Effects::RemovedLayout& removed : effects.removed_layouts) {
+      const File* file = term_.state.find_file(removed.file_id);
+      if (file == nullptr || file->layout_ids.empty()) recent_truncates_.erase(removed.file_id);
+    }
+  });
 }
 
 Task<bool> ConflictQueue::Claim::try_acquire(AccessRequest access) {
@@ -128,7 +143,13 @@ Task<bool> ConflictQueue::Claim::try_acquire(AccessRequest access) {
     co_return false;
   }
   const File& file = conflict_queue_.term_.state.files.at(access.file_id);
-  if (const auto recalls = start_recalls(file); !recalls.empty()) {
+  const auto recalls = start_recalls(file);
+  if (access.is_truncate &&
+      (!recalls.empty() || conflict_queue_.get_truncated_range(file.id) == access.range)) {
+    conflict_queue_.recent_truncates_[file.id] = {access.range,
+                                                  conflict_queue_.term_.get_ticket_horizon()};
+  }
+  if (!recalls.empty()) {
     co_await conflict_queue_.recalls_.wait_until_finished(recalls);
     recalled_count_ += recalls.size();
     for (const auto& recall : recalls) revoked_count_ += recall->has_revoked ? 1 : 0;
@@ -137,6 +158,20 @@ Task<bool> ConflictQueue::Claim::try_acquire(AccessRequest access) {
       const auto permit = co_await conflict_queue_.resumption_permits_.acquire();
       co_await sleep_for(conflict_queue_.term_.runtime, 0s);
     }
+    // A recall of write access ends with its fence, even if the request is no longer valid. An
+    // operator's recall has its own.
+    const File* recalled_file = conflict_queue_.term_.state.find_file(access.file_id);
+    if (recalled_file != nullptr && std::ranges::any_of(recalls, [](const auto& recall) {
+          return recall->scope.retained_iomode == pb::IOMODE_READ;
+        })) {
+      co_await try_fence(*recalled_file);
+    }
+    co_return false;
+  }
+  // A failover may have separated this truncate's recalls from their fence.
+  if (access.is_truncate &&
+      conflict_queue_.term_.get_time() < conflict_queue_.term_.get_inherited_expiry() &&
+      !co_await try_fence(file)) {
     co_return false;
   }
   if (access.changes_size) {
@@ -147,6 +182,11 @@ Task<bool> ConflictQueue::Claim::try_acquire(AccessRequest access) {
       !co_await conflict_queue_.recalls_.get_view_leases().try_revoke_evicted(file.id)) {
     co_return false;
   }
+  co_return co_await try_fence(file);
+}
+
+Task<bool> ConflictQueue::Claim::try_fence(const File& file) {
+  const AccessRequest& access = *access_;
   if (conflict_queue_.get_unfenced_range(file, access.iomode).overlaps(access.range)) {
     conflict_queue_.fences_.fence_file(file.id);
   }
@@ -252,6 +292,10 @@ ByteRange ConflictQueue::Claim::widen_range(ByteRange desired) const {
   const File& file = conflict_queue_.term_.state.files.at(access.file_id);
   exclude_range(conflict_queue_.get_unfenced_range(file, access.iomode));
   exclude_range(conflict_queue_.get_fencing_range(file, access.iomode));
+  if (const ByteRange truncated = conflict_queue_.get_truncated_range(file.id);
+      access.iomode >= pb::IOMODE_WRITE && !truncated.overlaps(required)) {
+    exclude_range(truncated);
+  }
   for (const auto& [sequence, other] :
        conflict_queue_.queues_.at(file.id).get_competing_requests(access)) {
     if (result == required) return result;
@@ -272,6 +316,11 @@ bool ConflictQueue::has_exclusive_user(const File& file) const {
   return !file.exclusive_segments.empty() ||
          !get_unfenced_range(file, pb::IOMODE_WRITE).is_empty() ||
          !get_fencing_range(file, pb::IOMODE_WRITE).is_empty();
+}
+
+ByteRange ConflictQueue::get_truncated_range(FileId file_id) const {
+  const RecentTruncate* truncate = find_value(recent_truncates_, file_id);
+  return truncate != nullptr && truncate->expiry > term_.get_time() ? truncate->range : ByteRange{};
 }
 
 ByteRange ConflictQueue::get_unfenced_range(const File& file, pb::Iomode iomode) const {

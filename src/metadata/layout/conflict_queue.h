@@ -17,6 +17,7 @@ struct AccessRequest {
   bool changes_size = false;  // Revokes the view leases.
   // Waits until the old tickets for conflicting released ranges are fenced.
   bool needs_fence = false;
+  bool is_truncate = false;
   LayoutId exempt_layout_id = 0;  // Is not recalled.
   ClientId only_client_id = 0;    // If set, only this client's layouts are recalled.
 
@@ -69,6 +70,8 @@ class ConflictQueue {
     void leave_queue();
     [[nodiscard]] std::optional<uint64_t> find_predecessor() const;
     std::vector<Recalls::RecallPointer> start_recalls(const File& file);
+    // Returns true, without suspending, if no old ticket that conflicts with `access_` is valid.
+    Task<bool> try_fence(const File& file);
 
     ConflictQueue& conflict_queue_;
     const uint64_t sequence_;
@@ -78,15 +81,14 @@ class ConflictQueue {
     uint64_t revoked_count_ = 0;
   };
 
-  ConflictQueue(Term& term, Recalls& recalls, Fences& fences)
-      : term_(term),
-        recalls_(recalls),
-        fences_(fences),
-        claim_left_(term.runtime),
-        resumption_permits_(term.runtime, kResumptionGroupSize) {}
+  ConflictQueue(Term& term, Recalls& recalls, Fences& fences);
 
   // True if a whole-file write grant would have to wait for more than the only writer.
   [[nodiscard]] bool has_exclusive_user(const File& file) const;
+
+  // The range beyond the size of a recent truncate beside other writers; else empty. It is granted
+  // only on request, so that N ranks that truncate to one size do not cause N recalls and fences.
+  [[nodiscard]] ByteRange get_truncated_range(FileId file_id) const;
 
   Recalls& get_recalls() { return recalls_; }
 
@@ -104,6 +106,11 @@ class ConflictQueue {
     }
   };
 
+  struct RecentTruncate {
+    ByteRange range;
+    ClusterTime expiry = 0;
+  };
+
   // Each returns the range in which old tickets that may be valid conflict with `iomode`.
   [[nodiscard]] ByteRange get_unfenced_range(const File& file, pb::Iomode iomode) const;
   [[nodiscard]] ByteRange get_fencing_range(const File& file, pb::Iomode iomode) const;
@@ -113,7 +120,8 @@ class ConflictQueue {
   Fences& fences_;
   uint64_t last_sequence_ = 0;
   absl::node_hash_map<FileId, Queue> queues_;
-  KeyedCondition claim_left_;  // By sequence.
+  absl::flat_hash_map<FileId, RecentTruncate> recent_truncates_;  // Of files with layouts.
+  KeyedCondition claim_left_;                                     // By sequence.
   Semaphore resumption_permits_;
 };
 

@@ -161,7 +161,8 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
     // If all ranks of a job open with `truncate`, each would recall the grant of the one before it.
     const bool is_shared_truncate = request.truncate() && file->open_transaction_count > 0;
     if (grant.iomode == pb::IOMODE_WRITE &&
-        (is_shared_truncate || conflict_queue_.has_exclusive_user(*file))) {
+        (is_shared_truncate || conflict_queue_.has_exclusive_user(*file) ||
+         !conflict_queue_.get_truncated_range(file->id).is_empty())) {
       grant.iomode = pb::IOMODE_READ;
     }
     const AccessRequest access =

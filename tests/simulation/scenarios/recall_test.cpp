@@ -159,6 +159,41 @@ TEST_F(RecallScenario, TruncateWaitsForTheReturnAndNotForTheAcknowledgement) {
   EXPECT_EQ(read_file(), std::string("buf\0\0", 5));
 }
 
+TEST_F(RecallScenario, TruncateReturnsOnlyOnceEveryDataServerRefusesTheRecalledTicket) {
+  Client& holder = add_client();
+  Client& truncater = add_client(pb::IOMODE_READ);
+  DataMachine& server = find_first_replica();
+  const std::string ticket = holder.file->get_file().get_ticket();
+  set_blocked_from_metadata_servers(server, true);
+  ASSERT_THAT(replay_ticket(ticket, server), is_ok());
+  ASSERT_THAT(run_task(truncater.file->truncate_file(0, false)), is_ok());
+  EXPECT_THAT(replay_ticket(ticket, server),
+              AnyOf(fails_with(ErrorCode::kFenced), fails_with(ErrorCode::kNotReady)));
+}
+
+TEST_F(RecallScenario, TruncateFencesARangeThatWasReturnedBeforeAFailover) {
+  Client& holder = add_client();
+  Client& truncater = add_client(pb::IOMODE_READ);
+  const std::string ticket = holder.file->get_file().get_ticket();
+  ASSERT_THAT(run_task(holder.file->get_file().return_layout(kWholeFile)), is_ok());
+  fail_over();
+  ASSERT_THAT(replay_ticket(ticket, find_first_replica()), is_ok());
+  ASSERT_THAT(run_task(truncater.file->truncate_file(0, false)), is_ok());
+  EXPECT_THAT(replay_ticket(ticket, find_first_replica()), fails_with(ErrorCode::kFenced));
+}
+
+TEST_F(RecallScenario, RanksThatTruncateToOneSizeInTurnCauseAtMostTwoFences) {
+  constexpr uint64_t kRankCount = 20;
+  for (uint64_t rank = 0; rank < kRankCount; ++rank) {
+    Client& client = add_client();
+    ASSERT_THAT(run_task(client.file->truncate_file(kRankCount, false)), is_ok());
+    ASSERT_THAT(run_task(client.write_text(rank, "x")), is_ok());
+    ASSERT_THAT(run_task(client.file->sync_file()), is_ok());
+  }
+  EXPECT_LE(describe_layout().placement().epoch(), 3);
+  EXPECT_EQ(read_file(), std::string(kRankCount, 'x'));
+}
+
 TEST_F(RecallScenario, ReturnWithoutARecallOrASegmentSucceeds) {
   Client& client = add_client();
   for (const ByteRange range : {ByteRange{}, kWholeFile, kWholeFile}) {

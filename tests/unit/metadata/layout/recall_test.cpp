@@ -182,11 +182,12 @@ TEST_F(RecallTest, TruncateRecallsWritersBeyondTheNewSizeOnce) {
   get_value(operator_->finish_call(start_resize(2000)));
   EXPECT_FALSE(first_.refresh_layout(layout).is_only_writer());
   EXPECT_TRUE(get_segments(first_.refresh_layout(layout)).covers({0, 1000}, pb::IOMODE_WRITE));
+  EXPECT_EQ(first_.refresh_layout(layout).epoch(), layout.epoch() + 1);  // The recall's fence.
 
   get_value(operator_->finish_call(start_resize(10)));
   const pb::Layout truncated = first_.refresh_layout(layout);
   EXPECT_EQ(truncated.view().size(), 10);
-  EXPECT_EQ(truncated.epoch(), layout.epoch() + 1);
+  EXPECT_EQ(truncated.epoch(), layout.epoch() + 3);  // Another recall, and the lower size.
   EXPECT_FALSE(get_segments(truncated).overlaps({10, kMaxFileSize}, pb::IOMODE_WRITE));
   simulator_.run_for(1s);
   EXPECT_EQ(second_.changes.size(), 1);
