@@ -197,7 +197,7 @@ void ActiveService::add_handlers() {
                                   &IncompleteFileService::mark_incomplete);
   add_handler<pb::AcceptLoss>(kAnyPeer, incomplete_files_, &IncompleteFileService::accept_loss);
   add_handler<pb::ReadDirectory>(kNewWork, names_, &NamespaceService::read_directory);
-  add_handler<pb::StatFileSystem>(kAnyPeer, names_, &NamespaceService::stat_file_system);
+  add_handler<pb::StatFileSystem>(kNewWork, quotas_, &QuotaService::stat_file_system);
   add_handler<pb::SetLock>(kNewWork, locks_, &LockService::set_lock);
   add_handler<pb::TestLock>(kNewWork, locks_, &LockService::test_lock);
 

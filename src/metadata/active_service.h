@@ -89,25 +89,25 @@ class ActiveService {
   AbortFlusher abort_flusher_{term_};
   Repair repair_{term_, servers_, tracker_};
   Rebalancer rebalancer_{term_, servers_, repair_};
+  PendingDeletions pending_deletions_{term_, grace_};
+  SpaceService space_{term_, sessions_, servers_, updates_, repair_, pending_deletions_};
+  QuotaGrants quota_grants_{term_, sessions_, space_};
 
   RewriteChecker rewrites_{term_, servers_};
 
   ActivityService activity_{term_};
   LeaseService leases_{term_, sessions_, grace_, recalls_, encoder_, servers_};
-  NamespaceService names_{term_, sessions_, servers_, directory_leases_};
+  NamespaceService names_{term_, sessions_, servers_, directory_leases_, quota_grants_};
   PathService paths_{term_, sessions_, encoder_, directory_leases_};
-  AttributeService attributes_{term_,           sessions_,         servers_,
-                               conflict_queue_, directory_leases_, rewrites_};
+  AttributeService attributes_{
+      term_, sessions_, servers_, conflict_queue_, directory_leases_, quota_grants_, rewrites_};
   IncompleteFileService incomplete_files_{term_, sessions_, recalls_, names_, rewrites_};
   LockService locks_{term_, sessions_};
   LayoutService layouts_{term_,    sessions_, servers_,          grace_,   conflict_queue_,
                          encoder_, repair_,   directory_leases_, rewrites_};
-  CommitService commits_{term_, sessions_, servers_, encoder_};
-  PendingDeletions pending_deletions_{term_, grace_};
-  SpaceService space_{term_, sessions_, servers_, updates_, repair_, pending_deletions_};
-  QuotaGrants quota_grants_{term_, sessions_, space_};
-  QuotaService quotas_{term_, quota_grants_};
-  TrashService trash_{term_, directory_leases_};
+  CommitService commits_{term_, sessions_, servers_, encoder_, quota_grants_};
+  QuotaService quotas_{term_, space_, quota_grants_};
+  TrashService trash_{term_, directory_leases_, quota_grants_};
   LostFoundService lost_found_{term_};
   CommandAttributes command_attributes_{term_, attributes_, trash_};
   KeyService keys_{term_, sessions_, leases_, fences_, servers_, directory_leases_};

@@ -13,8 +13,6 @@
 
 namespace leasefs::metadata {
 
-class QuotaGrants;
-
 class Term {
  public:
   // Appends the term's first record.
@@ -81,7 +79,6 @@ class Term {
   RingSelector ring_selector;
   SpaceLedger space_ledger;
   SoftLayouts soft_layouts{number};
-  QuotaGrants* quota_grants = nullptr;  // Set by its constructor, before the first request.
 
  private:
   journal::Journal& journal_;

@@ -209,15 +209,30 @@ class OpenFile final : public File {
   }
 
   Task<Status> truncate(uint64_t size, bool grow_only, const pb::RequestContext* context) override {
-    CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
-    if (size > kMaxFileSize) {
-      co_return make_error(ErrorCode::kFileTooLarge, "size {} exceeds {}", size, kMaxFileSize);
-    }
     pb::SetAttributes::Request request;
-    *request.mutable_context() = context != nullptr ? *context : reopen_request_.context();
-    request.mutable_location()->set_base_id(get_file_id());
     request.set_size(size);
     request.set_grow_only(grow_only);
+    if (context != nullptr) *request.mutable_context() = *context;
+    return change_size(std::move(request));
+  }
+
+  Task<Status> allocate_range(ByteRange range, bool keeps_size) override {
+    pb::SetAttributes::Request request;
+    request.set_allocation_offset(range.offset);
+    request.set_size(range.end);
+    request.set_grow_only(true);
+    request.set_keeps_size(keeps_size);
+    return change_size(std::move(request));
+  }
+
+  Task<Status> change_size(pb::SetAttributes::Request request) {
+    CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
+    if (request.size() > kMaxFileSize) {
+      co_return make_error(ErrorCode::kFileTooLarge, "size {} exceeds {}", request.size(),
+                           kMaxFileSize);
+    }
+    if (!request.has_context()) *request.mutable_context() = reopen_request_.context();
+    request.mutable_location()->set_base_id(get_file_id());
     const ActivityRecorder::Timer timer = start_timer(pb::CALL_METADATA);
     co_return co_await run_on_handle<Status>(
         [&](Handle& handle) { return handle.truncate(request); });

@@ -121,6 +121,9 @@ class File {
   // With `grow_only`, never lowers the size. `context` replaces that of the open.
   virtual Task<Status> truncate(uint64_t size, bool grow_only,
                                 const pb::RequestContext* context = nullptr) = 0;
+  // Fails with kNoSpace or kQuotaExceeded unless `range` fits now. Then raises the size to its end,
+  // unless `keeps_size` is set. It reserves nothing.
+  virtual Task<Status> allocate_range(ByteRange range, bool keeps_size) = 0;
   // Commits and closes. The handle is closed even if the result is an error.
   virtual Task<Status> close() = 0;
   // As close(), for a program that was killed: the handle counts in lost_transaction_count.

@@ -57,11 +57,12 @@ pb::LayoutCommit::Reply make_applied_reply() {
 }  // namespace
 
 CommitService::CommitService(Term& term, Sessions& sessions, DataServers& servers,
-                             LayoutEncoder& encoder)
+                             LayoutEncoder& encoder, const QuotaGrants& quota_grants)
     : term_(term),
       sessions_(sessions),
       servers_(servers),
       encoder_(encoder),
+      quota_grants_(quota_grants),
       replicas_changed_(term.runtime) {
   servers.add_observer([this] {
     if (recheck_timer_) return;
@@ -205,7 +206,7 @@ void CommitService::write_commit(const Caller& caller, const Layout& layout,
     commit.set_end_offset(request.end_offset());
     commit.set_compressed_bytes(request.compressed_bytes());
     if (request.has_written_bytes()) {
-      commit.set_written_bytes(term_.quota_grants->charge_commit(layout, request));
+      commit.set_written_bytes(quota_grants_.charge_commit(layout, request));
       if (commit.written_bytes() < request.written_bytes()) {  // Keeps the compression ratio.
         commit.set_compressed_bytes(
             static_cast<uint64_t>(absl::uint128(request.compressed_bytes()) *

@@ -7,9 +7,12 @@
 
 namespace leasefs::metadata {
 
+class QuotaGrants;
+
 class CommitService {
  public:
-  CommitService(Term& term, Sessions& sessions, DataServers& servers, LayoutEncoder& encoder);
+  CommitService(Term& term, Sessions& sessions, DataServers& servers, LayoutEncoder& encoder,
+                const QuotaGrants& quota_grants);
 
   Task<Result<pb::LayoutCommit::Reply>> commit_layout(const Caller& caller,
                                                       const pb::LayoutCommit::Request& request);
@@ -35,6 +38,7 @@ class CommitService {
   Sessions& sessions_;
   const DataServers& servers_;
   LayoutEncoder& encoder_;
+  const QuotaGrants& quota_grants_;
   KeyedCondition replicas_changed_;  // By file id.
   std::optional<Timer> recheck_timer_;
 };

@@ -9,6 +9,7 @@
 #include "metadata/namespace/permissions.h"
 #include "metadata/namespace/system_attributes.h"
 #include "metadata/quota/quota_checks.h"
+#include "metadata/quota/quota_grants.h"
 #include "protocol/acl.h"
 
 namespace leasefs::metadata {
@@ -128,7 +129,8 @@ Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
     CO_ASSIGN_OR_RETURN(
         *record.add_mutations()->mutable_set_attributes(),
         change_attributes(caller.credentials, *inode, request, term_.runtime.get_wall_time_ns()));
-    CO_RETURN_IF_ERROR(check_owner_change_quotas(term_, record.mutations(0).set_attributes()));
+    CO_RETURN_IF_ERROR(check_owner_change_quotas(term_.state, quota_grants_,
+                                                 record.mutations(0).set_attributes()));
     CO_RETURN_IF_ERROR(directory_leases_.check_change(*inode));
     bool is_redundant = false;  // As when every rank of a job sets the same size.
     if (request.has_size()) {
@@ -142,7 +144,13 @@ Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
         continue;
       }
       const uint64_t size = std::max(request.size(), request.grow_only() ? file->size : 0);
-      if (request.grow_only()) CO_RETURN_IF_ERROR(check_growth_quotas(term_.state, *file, size));
+      if (request.grow_only()) {
+        const bool is_allocation = request.has_allocation_offset();
+        const ByteRange range{is_allocation ? request.allocation_offset() : file->size,
+                              request.size()};
+        CO_RETURN_IF_ERROR(quota_grants_.check_allocation(*file, range, is_allocation));
+        if (request.keeps_size()) co_return file->id;
+      }
       if (!request.grow_only() || size > file->size) {
         const auto describe_access =
             request.grow_only() ? AccessRequest::make_growth : AccessRequest::make_truncate;

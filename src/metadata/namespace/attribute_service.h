@@ -8,6 +8,8 @@
 
 namespace leasefs::metadata {
 
+class QuotaGrants;
+
 class AttributeService {
  public:
   static constexpr size_t kMaxExtendedValueSize = 64 * kKiB;
@@ -16,12 +18,13 @@ class AttributeService {
 
   AttributeService(Term& term, Sessions& sessions, const DataServers& servers,
                    ConflictQueue& conflict_queue, DirectoryLeases& directory_leases,
-                   RewriteChecker& rewrites)
+                   QuotaGrants& quota_grants, RewriteChecker& rewrites)
       : term_(term),
         sessions_(sessions),
         servers_(servers),
         conflict_queue_(conflict_queue),
         directory_leases_(directory_leases),
+        quota_grants_(quota_grants),
         rewrites_(rewrites) {}
 
   // Completes once the result may be revealed.
@@ -45,6 +48,7 @@ class AttributeService {
   const DataServers& servers_;
   ConflictQueue& conflict_queue_;
   DirectoryLeases& directory_leases_;
+  QuotaGrants& quota_grants_;
   RewriteChecker& rewrites_;
 };
 

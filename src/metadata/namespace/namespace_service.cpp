@@ -4,7 +4,6 @@
 #include "metadata/namespace/metadata_space.h"
 #include "metadata/namespace/permissions.h"
 #include "metadata/quota/quota_checks.h"
-#include "metadata/space/capacity_model.h"
 #include "metadata/trash/trash_records.h"
 
 namespace leasefs::metadata {
@@ -106,7 +105,8 @@ Result<pb::Link::Reply> NamespaceService::link_inode(const Caller& caller,
     return make_error(ErrorCode::kLimitExceeded, "inode {} has {} links", file_id, kMaxLinkCount);
   }
   RETURN_IF_ERROR(check_metadata_space(term_));
-  RETURN_IF_ERROR(check_link_quotas(term_, *inode, target.directory->get_id()));
+  RETURN_IF_ERROR(
+      check_link_quotas(term_.state, quota_grants_, *inode, target.directory->get_id()));
   RETURN_IF_ERROR(directory_leases_.check_change(*inode));
   stored::Record record;
   add_entry(record, target, file_id);
@@ -149,8 +149,8 @@ Result<pb::Rename::Reply> NamespaceService::rename_entry(const Caller& caller,
     RETURN_IF_ERROR(check_rename(term_.state, caller.credentials, source, target));
     RETURN_IF_ERROR(directory_leases_.check_change(*source.inode));
     if (target.inode != nullptr) RETURN_IF_ERROR(directory_leases_.check_change(*target.inode));
-    RETURN_IF_ERROR(check_link_quotas(term_, *source.inode, target.directory->get_id(),
-                                      source.directory->get_id()));
+    RETURN_IF_ERROR(check_link_quotas(term_.state, quota_grants_, *source.inode,
+                                      target.directory->get_id(), source.directory->get_id()));
     RETURN_IF_ERROR(sessions_.check_deadline(caller, request.source(), /*includes_tree=*/true));
     RETURN_IF_ERROR(sessions_.check_deadline(caller, request.target()));
     if (target.inode != nullptr) {
@@ -196,20 +196,6 @@ Result<pb::ReadDirectory::Reply> NamespaceService::read_directory(
       check_access(caller.credentials, *directory, X_OK)) {
     directory_leases_.lease_listing(caller.client_id, directory->get_id(), reply);
   }
-  return reply;
-}
-
-Result<pb::StatFileSystem::Reply> NamespaceService::stat_file_system(
-    const Caller& /*caller*/, const pb::StatFileSystem::Request& /*request*/) {
-  if (servers_.is_awaiting_registrations()) {
-    return make_error(ErrorCode::kRetryLater, "data servers have yet to register");
-  }
-  const auto space = CapacityModel(term_, servers_).compute_cluster_space({});
-  pb::StatFileSystem::Reply reply;
-  reply.set_capacity_bytes(space.capacity_bytes);
-  reply.set_free_bytes(space.free_bytes);
-  reply.set_reserved_bytes(space.free_bytes - space.available_bytes);
-  reply.set_inode_count(term_.state.inodes.size());
   return reply;
 }
 

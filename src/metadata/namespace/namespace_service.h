@@ -7,13 +7,19 @@
 
 namespace leasefs::metadata {
 
+class QuotaGrants;
+
 class NamespaceService {
  public:
   static constexpr uint32_t kMaxLinkCount = 1 << 20;
 
   NamespaceService(Term& term, Sessions& sessions, const DataServers& servers,
-                   DirectoryLeases& directory_leases)
-      : term_(term), sessions_(sessions), servers_(servers), directory_leases_(directory_leases) {}
+                   DirectoryLeases& directory_leases, QuotaGrants& quota_grants)
+      : term_(term),
+        sessions_(sessions),
+        servers_(servers),
+        directory_leases_(directory_leases),
+        quota_grants_(quota_grants) {}
 
   Result<pb::MakeNode::Reply> make_node(const Caller& caller, const pb::MakeNode::Request& request);
   Result<pb::Link::Reply> link_inode(const Caller& caller, const pb::Link::Request& request);
@@ -21,8 +27,6 @@ class NamespaceService {
   Result<pb::Rename::Reply> rename_entry(const Caller& caller, const pb::Rename::Request& request);
   Result<pb::ReadDirectory::Reply> read_directory(const Caller& caller,
                                                   const pb::ReadDirectory::Request& request);
-  Result<pb::StatFileSystem::Reply> stat_file_system(const Caller& caller,
-                                                     const pb::StatFileSystem::Request& request);
 
  private:
   template <typename Reply>
@@ -32,6 +36,7 @@ class NamespaceService {
   Sessions& sessions_;
   const DataServers& servers_;
   DirectoryLeases& directory_leases_;
+  QuotaGrants& quota_grants_;
 };
 
 }  // namespace leasefs::metadata

@@ -55,16 +55,16 @@ FileId predict_charged_directory(const State& state, FileId file_id, FileId dire
 }
 
 // Checks the quotas that `usage` enters when its charge changes.
-Status check_transfer(const Term& term, const Charge& source, const Charge& target,
-                      const Usage& usage) {
-  const QuotaKeys source_keys = term.state.usage.list_quotas(source);
+Status check_transfer(const State& state, QuotaGrants& grants, const Charge& source,
+                      const Charge& target, const Usage& usage) {
+  const QuotaKeys source_keys = state.usage.list_quotas(source);
   QuotaKeys entered_keys;
-  for (const QuotaKey key : term.state.usage.list_quotas(target)) {
+  for (const QuotaKey key : state.usage.list_quotas(target)) {
     if (std::ranges::count(source_keys, key) == 0) entered_keys.push_back(key);
   }
-  RETURN_IF_ERROR(check_quotas(term.state, entered_keys, usage, usage.byte_count));
+  RETURN_IF_ERROR(check_quotas(state, entered_keys, usage, usage.byte_count));
   for (const QuotaKey key : entered_keys) {
-    RETURN_IF_ERROR(term.quota_grants->check_ungranted_room(key, usage.byte_count));
+    RETURN_IF_ERROR(grants.check_ungranted_room(key, usage.byte_count));
   }
   return {};
 }
@@ -89,25 +89,20 @@ Status check_creation_quotas(const State& state, const stored::Attributes& attri
   return check_quotas(state, state.usage.list_quotas(charge), charge.usage, /*required_bytes=*/1);
 }
 
-Status check_growth_quotas(const State& state, const File& file, uint64_t size) {
-  const uint64_t growth = subtract_saturating(size, file.size);
-  return check_quotas(state, state.usage.list_quotas(compute_charge(state, file.id)),
-                      {.byte_count = growth}, growth);
-}
-
-Status check_owner_change_quotas(const Term& term, const stored::Attributes& attributes) {
-  const Charge source = compute_charge(term.state, attributes.file_id());
+Status check_owner_change_quotas(const State& state, QuotaGrants& grants,
+                                 const stored::Attributes& attributes) {
+  const Charge source = compute_charge(state, attributes.file_id());
   Charge target = source;
   target.user_id = attributes.user_id();
   target.group_id = attributes.group_id();
-  return check_transfer(term, source, target, source.usage);
+  return check_transfer(state, grants, source, target, source.usage);
 }
 
-Status check_link_quotas(const Term& term, const Inode& inode, FileId directory_id,
-                         FileId previous_directory_id) {
-  const UsageTable& table = term.state.usage;
+Status check_link_quotas(const State& state, QuotaGrants& grants, const Inode& inode,
+                         FileId directory_id, FileId previous_directory_id) {
+  const UsageTable& table = state.usage;
   const FileId file_id = inode.get_id();
-  const Charge source = compute_charge(term.state, file_id);
+  const Charge source = compute_charge(state, file_id);
   // The names of a file can be under different quotas if they are older than those.
   const bool changes_quota =
       table.find_quota_directory(directory_id) !=
@@ -121,12 +116,11 @@ Status check_link_quotas(const Term& term, const Inode& inode, FileId directory_
                       "the hard links {} inode {} would be under different directory quotas",
                       inode.is_directory() ? "of a file below" : "of", file_id);
   }
-  return check_link_room(term, inode, directory_id, previous_directory_id);
+  return check_link_room(state, grants, inode, directory_id, previous_directory_id);
 }
 
-Status check_link_room(const Term& term, const Inode& inode, FileId directory_id,
-                       FileId previous_directory_id) {
-  const State& state = term.state;
+Status check_link_room(const State& state, QuotaGrants& grants, const Inode& inode,
+                       FileId directory_id, FileId previous_directory_id) {
   const FileId file_id = inode.get_id();
   const Charge source = compute_charge(state, file_id);
   Usage usage = source.usage;
@@ -138,7 +132,7 @@ Status check_link_room(const Term& term, const Inode& inode, FileId directory_id
     target.directory_id =
         predict_charged_directory(state, file_id, directory_id, previous_directory_id);
   }
-  return check_transfer(term, source, target, usage);
+  return check_transfer(state, grants, source, target, usage);
 }
 
 }  // namespace leasefs::metadata

@@ -26,7 +26,6 @@ uint64_t get_allocated_end(const File& file) {
 
 QuotaGrants::QuotaGrants(Term& term, Sessions& sessions, SpaceService& space)
     : term_(term), sessions_(sessions), space_(space) {
-  term.quota_grants = this;
   update_all_files();
   invalid_layout_ids_.clear();
   for (auto& [file_id, file] : files_) {
@@ -142,8 +141,10 @@ void QuotaGrants::remove_grant(FileId file_id, LayoutId layout_id, const QuotaKe
 
 uint64_t QuotaGrants::get_available_bytes(QuotaKey key) const {
   const UsageTable& usage = term_.state.usage;
-  return subtract_saturating(usage.get_limits().at(key).max_bytes,
-                             usage.get_usage(key).byte_count + accounts_.at(key).granted_bytes);
+  const Account* account = find_value(accounts_, key);
+  return subtract_saturating(
+      usage.get_limits().at(key).max_bytes,
+      usage.get_usage(key).byte_count + (account != nullptr ? account->granted_bytes : 0));
 }
 
 // The grants of OPEN take about half of the room once every client has its expected layouts.
@@ -284,6 +285,19 @@ Status QuotaGrants::request_round(QuotaKey key, ClusterTime wait_start_time,
   }
   account.round.start_round(list_holders(account));
   return {};
+}
+
+Status QuotaGrants::check_allocation(const File& file, ByteRange range, bool checks_space) {
+  const State& state = term_.state;
+  const uint64_t inner_bytes = subtract_saturating(std::min(range.end, file.size), range.offset);
+  const uint64_t byte_count = subtract_saturating(range.end, std::max(range.offset, file.size)) +
+                              std::min(inner_bytes, file.allocation.hole_bytes);
+  if (byte_count == 0) return {};
+  for (const QuotaKey key : state.usage.list_quotas(compute_charge(state, file.id))) {
+    RETURN_IF_ERROR(check_quota(state, key, {.byte_count = byte_count}));
+    RETURN_IF_ERROR(check_ungranted_room(key, byte_count));
+  }
+  return checks_space ? space_.check_allocation(file, byte_count) : Status();
 }
 
 Status QuotaGrants::check_ungranted_room(QuotaKey key, uint64_t byte_count) {

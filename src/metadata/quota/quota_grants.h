@@ -16,6 +16,11 @@ class QuotaGrants {
   // Called after SpaceService::process_reply().
   void process_reply(const pb::Open::Request& request, pb::Open::Reply& reply);
   void process_reply(const pb::Connect::Request& request, const pb::Connect::Reply& reply);
+  // For `fallocate`: checks that the parts of `range` that have no data fit into the quotas of the
+  // file and, with `checks_space`, onto its servers. It reserves nothing.
+  Status check_allocation(const File& file, ByteRange range, bool checks_space);
+  // What the quota has neither charged nor granted. It must have a byte limit.
+  [[nodiscard]] uint64_t get_available_bytes(QuotaKey key) const;
   // Checks that `byte_count` bytes that enter the quota leave room for the writes that it has
   // granted. Fails with kRetryLater while the writers return their unused grants.
   Status check_ungranted_room(QuotaKey key, uint64_t byte_count);
@@ -74,7 +79,6 @@ class QuotaGrants {
                          bool is_presumed = false);
   void remove_grant(FileId file_id, LayoutId layout_id, const QuotaKeys& kept_keys = {});
 
-  [[nodiscard]] uint64_t get_available_bytes(QuotaKey key) const;
   // The bytes that a layout gets beyond those it requires; at most as many as `space` covers.
   [[nodiscard]] uint64_t choose_extra_bytes(FileId file_id, const pb::SpaceAmount& space,
                                             bool is_requested) const;

@@ -3,6 +3,9 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
+#include "common/arithmetic.h"
 #include "metadata/namespace/path_resolution.h"
 #include "metadata/namespace/permissions.h"
 #include "metadata/quota/quota_checks.h"
@@ -137,6 +140,50 @@ Result<pb::GetQuotas::Reply> QuotaService::get_quotas(const Caller& caller,
     reply.mutable_next()->set_kind(key->kind);
     reply.mutable_next()->set_id(key->id);
   }
+  return reply;
+}
+
+Result<pb::StatFileSystem::Reply> QuotaService::stat_file_system(
+    const Caller& caller, const pb::StatFileSystem::Request& request) {
+  const State& state = term_.state;
+  // A process can keep a removed inode as its working directory, or open.
+  const bool is_removed = state.find_inode(request.location().base_id()) == nullptr;
+  ASSIGN_OR_RETURN(const Inode* inode, resolve_inode(state, caller.credentials,
+                                                     is_removed ? pb::Location::default_instance()
+                                                                : request.location()));
+  const FileId directory_id =
+      inode->is_directory() ? inode->get_id() : compute_charge(state, inode->get_id()).directory_id;
+  const Inode& directory = *state.find_inode(directory_id != 0 ? directory_id : kRootId);
+  ASSIGN_OR_RETURN(auto space, space_.compute_cluster_space(directory.attributes.striping()));
+
+  pb::StatFileSystem::Reply reply;
+  reply.set_inode_count(state.inodes.size());
+  const stored::Attributes file =
+      make_initial_attributes(caller.credentials, directory, S_IFREG, 0);
+  // The deepest directory with a limit provides the total, and each quota bounds what is left.
+  const QuotaKeys keys =
+      state.usage.list_quotas({file.user_id(), file.group_id(), directory.get_id()});
+  for (const QuotaKey key : std::views::reverse(keys)) {
+    const QuotaLimits& limits = state.usage.get_limits().at(key);
+    const Usage usage = state.usage.get_usage(key);
+    const bool is_directory = key.kind == pb::QUOTA_KIND_DIRECTORY;
+    if (limits.max_bytes != 0) {
+      space.available_bytes = std::min(space.available_bytes, grants_.get_available_bytes(key));
+      if (is_directory) {
+        space.capacity_bytes = limits.max_bytes;
+        space.free_bytes = subtract_saturating(limits.max_bytes, usage.byte_count);
+      }
+    }
+    if (limits.max_file_count != 0) {
+      const uint64_t count = subtract_saturating(limits.max_file_count, usage.file_count);
+      reply.set_free_inode_count(
+          reply.has_free_inode_count() ? std::min(count, reply.free_inode_count()) : count);
+      if (is_directory) reply.set_inode_count(usage.file_count);
+    }
+  }
+  reply.set_capacity_bytes(space.capacity_bytes);
+  reply.set_free_bytes(space.free_bytes);
+  reply.set_reserved_bytes(space.free_bytes - space.available_bytes);
   return reply;
 }
 

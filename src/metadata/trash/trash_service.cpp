@@ -107,8 +107,8 @@ Result<ResolvedPath> resolve_target(const State& state, const pb::Credentials& c
 
 }  // namespace
 
-TrashService::TrashService(Term& term, DirectoryLeases& directory_leases)
-    : term_(term), directory_leases_(directory_leases) {
+TrashService::TrashService(Term& term, DirectoryLeases& directory_leases, QuotaGrants& quota_grants)
+    : term_(term), directory_leases_(directory_leases), quota_grants_(quota_grants) {
   scope_.spawn(expire_entries());
 }
 
@@ -255,8 +255,8 @@ Status TrashService::restore_entry(const pb::Credentials& credentials,
   RETURN_IF_ERROR(check_restored_privacy(state, credentials, *entry, *target.directory,
                                          item.chosen_prefix_length()));
   RETURN_IF_ERROR(may_mix_quotas(*entry, *target.directory, item.target_path())
-                      ? check_link_room(term_, inode, target.directory->get_id())
-                      : check_link_quotas(term_, inode, target.directory->get_id()));
+                      ? check_link_room(state, quota_grants_, inode, target.directory->get_id())
+                      : check_link_quotas(state, quota_grants_, inode, target.directory->get_id()));
   RETURN_IF_ERROR(directory_leases_.check_change(inode));
   stored::Record record;
   add_entry(record, target,

@@ -8,9 +8,11 @@
 
 namespace leasefs::metadata {
 
+class QuotaGrants;
+
 class TrashService {
  public:
-  TrashService(Term& term, DirectoryLeases& directory_leases);
+  TrashService(Term& term, DirectoryLeases& directory_leases, QuotaGrants& quota_grants);
 
   Result<pb::SetTrashRetention::Reply> set_retention(const Caller& caller,
                                                      const pb::SetTrashRetention::Request& request);
@@ -41,6 +43,7 @@ class TrashService {
 
   Term& term_;
   DirectoryLeases& directory_leases_;
+  QuotaGrants& quota_grants_;
   TaskScope scope_;
 };
 
