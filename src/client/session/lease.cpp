@@ -28,7 +28,7 @@ Lease::Lease(Runtime& runtime, rpc::Network& network, DataServerPool& pool,
       link_(runtime, network,
             {options.metadata_addresses, &dispatcher, std::bind_front(&Lease::bind_channel, this),
              [this](Duration duration, const std::string& cause) {
-               wait_log_.record_wait(duration, "the metadata server", cause);
+               metadata_wait_log_.record_wait(duration, "the metadata server", cause);
              }}),
       clock_(runtime, link_, pool),
       refresh_permits_(runtime, kMaxIdleRefreshCount) {}

@@ -196,6 +196,7 @@ class Lease {
   ExtentCache data_cache_{options_.data_cache_bytes};
   NameCache name_cache_{runtime_};
   WaitLog wait_log_{runtime_};
+  WaitLog metadata_wait_log_{runtime_};  // Thousands of retried batches must not hide its line.
   rpc::MetadataLink link_;
   StampClock clock_;
   Stamp probed_time_;
