@@ -36,7 +36,7 @@ fails for up to 120 s. A removed file that a dead reader has open keeps its spac
 An outage of only the clients' network counts as silence.
 
 **Wrong guess.** Recalling a silent client's grant seemed to cover a full cluster. But a write failed with `ENOSPC` at once if the client's uncommitted data had filled the
-disks, because a commit round had already run. `SpaceOfCrashedClientReturns` showed it. A round now starts, and goes on, while a holder is silent.
+disks, because a commit round had already run. `SpaceOfCrashedClientReturns` showed it. A round now starts, and goes on, while a holder is silent, and then waits for the abort records.
 
 ## Lost locks
 

@@ -28,6 +28,11 @@ Task<> CommitRound::run_round() {
     co_await answered_.wait(kRepeatInterval);
   }
   unanswered_layouts_.clear();
+  // The writes of an evicted holder take space until their abort records; see AbortFlusher.
+  const ClusterTime abort_deadline = term_.get_time() + term_.options.lease.count();
+  while (!term_.state.file_ids_with_aborts.is_empty() && term_.get_time() < abort_deadline) {
+    co_await sleep_for(term_.runtime, kRepeatInterval);
+  }
   end_time_ = term_.get_time();
 }
 
