@@ -89,6 +89,8 @@ def test_concurrent_faults_longer_than_the_lease_cause_no_violation(
 
 def test_general_outages_longer_than_the_eviction_timeout_cause_no_error(start_cluster, is_soak):
     recording = start_recording(start_cluster, lease=10, may_evict=False, is_soak=is_soak)
+    # The recorders run only briefly between these faults, and the history needs its rarest call.
+    wait_until(lambda: recording.count_events(rb'"kind":"recall"') >= 3, "a recorder recalls")
     group = faults.GeneralOutages(recording.cluster, recording.log, 15, recording)
     report, checkpoint_failures = run_faults(recording, [group], SOAK_DURATION * is_soak)
     assert not list_application_errors(report), report.format_text()
