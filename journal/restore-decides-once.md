@@ -55,7 +55,7 @@ its record is in the archive's file.
 | 2,000 | 19 ms, 102 ms | 0.47 s | 0.39 s |
 | 20,000 | 12 ms, 53 ms | 2.6 s | 1.8 s |
 
-The cluster was healthy 1.3 to 1.7 s later. Large replicas, real disks and separate machines were not measured. Restores are still outside the simulator.
+The cluster was healthy 1.3 to 1.7 s later. Large replicas, real disks and separate machines were not measured. In the simulator, `RestoreTest` crashes the metadata server or half of the data servers at each step of the decision, and has one case with 200 servers.
 
 ## The known issues
 

@@ -184,7 +184,9 @@ def test_file_of_an_interrupted_writer_replaces_no_file(start_cluster: StartClus
         assert cluster.run_command("get", "/next", "-").stdout == "head"
     # The file's next record aborts the batches, which frees their space.
     cluster.start_client().write_file("/next", b"HEAD")
+    backup_path = take_backup(cluster)  # The abort record follows, and changes no byte.
     wait_until(lambda: not cluster.has_bytes_on_disk("ds0", tail[:64]), "the batch is removed")
+    assert restore_cluster(cluster, backup_path)["lost_found_file_count"] == 0
     assert cluster.run_command("get", "/next", "-").stdout == "HEAD"
 
 

@@ -1,6 +1,7 @@
 """A restore shows no user any byte that the backup did not show that user."""
 
 import os
+import struct
 import time
 
 from cluster.restores import (StartCluster, get_file_id, get_lost_causes, list_lost_files,
@@ -8,6 +9,9 @@ from cluster.restores import (StartCluster, get_file_id, get_lost_causes, list_l
 from support.users import KeyHolder, expect_command_error, needs_root, run_as_user
 
 OWNER, OTHER_USER = 2000, 2001
+ACL_ATTRIBUTE = "system.posix_acl_access"
+# user::rw-, user:OTHER_USER:r--, group::r--, mask::r--, other::---
+ACL = struct.pack("<I" + "HHi" * 5, 2, 1, 6, -1, 2, 4, OTHER_USER, 4, 4, -1, 16, 4, -1, 32, 0, -1)
 
 
 @needs_root
@@ -25,6 +29,8 @@ def test_bytes_from_after_a_restriction_stay_private(start_cluster: StartCluster
     for name in [*names, "public/unchanged"]:
         (root / name).write_text("public")
         os.chown(root / name, OTHER_USER, OTHER_USER)
+    for name in ("public/chown", "public/unchanged"):
+        os.setxattr(root / name, ACL_ATTRIBUTE, ACL)
     (root / "public/program").chmod(0o6755)
     (root / "public/second_name").hardlink_to(root / "public/linked")
     (root / "public/trashed").unlink()
@@ -33,6 +39,7 @@ def test_bytes_from_after_a_restriction_stay_private(start_cluster: StartCluster
     cluster.run_command("undelete", "/public/trashed")
     (root / "public/chmod").chmod(0)
     os.chown(root / "public/chown", OWNER, OWNER)
+    os.removexattr(root / "public/chown", ACL_ATTRIBUTE)
     (root / "closed").chmod(0o700)
     (root / "public/second_name").unlink()
     paths = [root / name for name in ("public/chmod", "public/chown", "public/program",
@@ -48,6 +55,7 @@ def test_bytes_from_after_a_restriction_stay_private(start_cluster: StartCluster
     root = cluster.mount().path
     assert [path.name for path in root.rglob("*") if path.is_file()] == ["unchanged"]
     assert run_as_user(OTHER_USER, "cat", root / "public/unchanged").stdout == "public"
+    assert os.getxattr(root / "public/unchanged", ACL_ATTRIBUTE) == ACL
     assert not cluster.run_json_command("trash", "list", "/")["entries"]
     assert sorted(get_lost_causes(cluster)) == sorted(f"/{name}" for name in names)
     lost_files = list_lost_files(cluster)
@@ -60,7 +68,7 @@ def test_bytes_from_after_a_restriction_stay_private(start_cluster: StartCluster
         cluster.run_command("lost-found", "recover", file_id, f"/public/{file_id}")
         path = root / f"public/{file_id}"
         assert (path.stat().st_mode, path.stat().st_uid, path.stat().st_gid) == (0o100600, 0, 0)
-        assert path.read_text() == "secret"
+        assert path.read_text() == "secret" and ACL_ATTRIBUTE not in os.listxattr(path)
         assert "Permission denied" in run_as_user(OTHER_USER, "cat", path).stderr
 
 

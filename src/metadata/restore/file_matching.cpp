@@ -116,7 +116,7 @@ FileMatcher::FileMatcher(const Term& term)
 bool FileMatcher::is_from_backup(const File& file, const pb::InventoryEntry& entry) const {
   return entry.last_layout_id() < first_lost_id_ && !entry.has_later_record() &&
          entry.truncate_epoch() + epoch_gap_ <= file.placement.epoch &&
-         entry.restore_number() <= file.get_restore_number(entry.stripe());
+         entry.restore_number() <= first_lost_id_ / kRestoreIdGap;
 }
 
 // True if the replica has the content of the backup's stripe, or gets it from the pending records.
@@ -128,10 +128,13 @@ bool FileMatcher::is_matching(const File& file, const pb::InventoryEntry& entry)
   }
   // Unless a writer of the backup can have committed unnoticed, later records change no byte.
   const bool is_closed = !open_file_ids_.contains(file.id);
-  if (entry.version() > stripe.version) return is_closed && first_lost_id_ < kRestoreIdGap;
+  if (entry.version() > stripe.version) {
+    return is_closed && get_history_number(entry) == first_lost_id_ / kRestoreIdGap;
+  }
   if (entry.version() == stripe.version) {
     return entry.restore_number() == file.get_restore_number(entry.stripe());
   }
+  if (entry.restore_number() > file.get_restore_number(entry.stripe())) return false;
   if (std::ranges::any_of(stripe.records, is_padding)) return is_closed;
   return std::ranges::all_of(
       std::span(stripe.records).last(stripe.version - entry.version()),

@@ -36,11 +36,11 @@ RestoreFinisher::RestoreFinisher(Term& term,
 }
 
 Task<Status> RestoreFinisher::finish_restore() {
-  CO_RETURN_IF_ERROR(co_await decide_files());
-  if (is_dry_run_) co_return Status();
   co_await remove_lost_names();
   co_await remove_lost_trash_entries();
+  term_.runtime.reach_fault_point("restore_names_removed");
   CO_RETURN_IF_ERROR(co_await join_servers());
+  term_.runtime.reach_fault_point("restore_joined");
   stored::Settings settings = term_.state.settings;
   settings.clear_pending_restore();
   term_.write_settings(settings);
@@ -117,6 +117,7 @@ Task<Status> RestoreFinisher::decide_files() {
       if (pacer.count_stripes(replicas.size() + 1)) co_await pacer.pause_scan();
     }
     co_await term_.wait_until_durable();
+    term_.runtime.reach_fault_point("restore_window_decided");
   }
   co_return Status();
 }

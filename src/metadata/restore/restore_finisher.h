@@ -17,6 +17,8 @@ class RestoreFinisher {
   RestoreFinisher(Term& term, const std::map<ServerId, rpc::ChannelPointer>& channels,
                   bool is_dry_run, pb::FinishRestore::Reply& progress);
 
+  Task<Status> decide_files();
+  // Call it after decide_files(), unless this is a dry run.
   Task<Status> finish_restore();
 
  private:
@@ -28,7 +30,6 @@ class RestoreFinisher {
     pb::JoinRestore::Request join_request;
   };
 
-  Task<Status> decide_files();
   Task<Status> fetch_page(Source& source);
   void decide_file(FileId file_id, std::span<const ReportedReplica> replicas);
   Task<> remove_lost_names();

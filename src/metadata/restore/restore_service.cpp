@@ -192,17 +192,25 @@ Task<Result<RestoreService::Channels>> RestoreService::wait_for_servers(
   }
 }
 
-Task<> RestoreService::run_attempt(pb::FinishRestore::Request request) {
-  pb::FinishRestore::Reply& progress = attempt_->progress;
-  const Result<Channels> channels = co_await wait_for_servers(request);
-  if (channels) {
-    progress.set_data_server_count(channels->size());
-    RestoreFinisher finisher(term_, *channels, request.is_dry_run(), progress);
-    attempt_->result = co_await finisher.finish_restore();
-  } else {
-    attempt_->result = tl::unexpected(channels.error());
+Task<Status> RestoreService::compare_and_finish(const pb::FinishRestore::Request& request) {
+  CO_ASSIGN_OR_RETURN(const Channels channels, co_await wait_for_servers(request));
+  attempt_->progress.set_data_server_count(channels.size());
+  RestoreFinisher finisher(term_, channels, request.is_dry_run(), attempt_->progress);
+  CO_RETURN_IF_ERROR(co_await finisher.decide_files());
+  if (request.is_dry_run()) co_return Status();
+  // Its disks would be refused afterwards.
+  for (const stored::Server& server : term_.state.servers) {
+    if (channels.contains(server.server_id()) || !describe_absence(server.name()).empty()) continue;
+    co_return make_error(ErrorCode::kNotReady,
+                         "data server {} has connected during the comparison; repeat the command",
+                         server.name());
   }
-  progress.set_is_done(true);
+  co_return co_await finisher.finish_restore();
+}
+
+Task<> RestoreService::run_attempt(pb::FinishRestore::Request request) {
+  attempt_->result = co_await compare_and_finish(request);
+  attempt_->progress.set_is_done(true);
   attempt_finished_.notify_all();
   if (term_.state.settings.has_pending_restore()) co_return;
   spdlog::info("the restore is finished, with {} files in lost+found",

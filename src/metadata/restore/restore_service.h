@@ -46,6 +46,7 @@ class RestoreService {
   // Fails with the servers and disks that are neither present nor abandoned.
   Task<Result<Channels>> check_servers(const pb::FinishRestore::Request& request);
   Task<Result<Channels>> wait_for_servers(const pb::FinishRestore::Request& request);
+  Task<Status> compare_and_finish(const pb::FinishRestore::Request& request);
   Task<> run_attempt(pb::FinishRestore::Request request);
   Task<> maintain_time_ceiling();
 
