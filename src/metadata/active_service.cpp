@@ -105,6 +105,7 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
     if constexpr (requires { space_.process_request(*caller, call.request); }) {
       space_.process_request(*caller, call.request);
     }
+    if constexpr (std::is_same_v<M, pb::Heartbeat>) auditor_.process_request(call.request);
     if constexpr (requires { call.request.activity(); }) {
       activity_.add_report(*caller, call.request.activity(), std::is_same_v<M, pb::Disconnect>);
     }

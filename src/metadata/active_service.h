@@ -21,6 +21,7 @@
 #include "metadata/operator_service.h"
 #include "metadata/quota/pending_deletions.h"
 #include "metadata/quota/quota_service.h"
+#include "metadata/quota/usage_auditor.h"
 #include "metadata/restore/lost_found_service.h"
 #include "metadata/servers/control_service.h"
 #include "metadata/space/space_service.h"
@@ -92,6 +93,7 @@ class ActiveService {
   PendingDeletions pending_deletions_{term_, grace_};
   SpaceService space_{term_, sessions_, servers_, updates_, repair_, pending_deletions_};
   QuotaGrants quota_grants_{term_, sessions_, space_};
+  UsageAuditor auditor_{term_, servers_, conflict_queue_};
 
   RewriteChecker rewrites_{term_, servers_};
 
@@ -104,7 +106,7 @@ class ActiveService {
   IncompleteFileService incomplete_files_{term_, sessions_, recalls_, names_, rewrites_};
   LockService locks_{term_, sessions_};
   LayoutService layouts_{term_,    sessions_, servers_,          grace_,   conflict_queue_,
-                         encoder_, repair_,   directory_leases_, rewrites_};
+                         encoder_, repair_,   directory_leases_, auditor_, rewrites_};
   CommitService commits_{term_, sessions_, servers_, encoder_, quota_grants_};
   QuotaService quotas_{term_, space_, quota_grants_};
   TrashService trash_{term_, directory_leases_, quota_grants_};

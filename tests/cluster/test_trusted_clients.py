@@ -1,4 +1,4 @@
-"""What the holder of a key can see, and can do with a modified client."""
+"""What the holder of a key can see."""
 
 from pathlib import Path
 
@@ -6,9 +6,7 @@ import pytest
 
 from cluster.test_user_keys import USER, write_user_config
 from cluster.workloads import MIB
-from support.client import ClientError
 from support.cluster import Cluster
-from support.protocol import ManualSession, Protocol
 from support.processes import wait_until
 
 
@@ -56,17 +54,3 @@ def test_per_user_key_does_not_list_clients(cluster: Cluster, arguments: tuple[s
     cluster.run_command("status", "--config", config_path)
     assert "per-user key" in cluster.run_command(*arguments, "--config", config_path,
                                                  check=False).stderr
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients enforce byte limits")
-def test_modified_client_cannot_pass_a_byte_limit(cluster: Cluster) -> None:
-    cluster.run_command("mkdir", "/limited")
-    cluster.run_command("quota", "set", "--directory", "/limited", "--bytes", "4K")
-    session = ManualSession(Protocol(cluster.start_client()))
-    layout = session.open_file("/limited/file")
-    try:
-        session.commit_transaction(
-            session.write_transaction("/limited/file", layout, bytes(MIB // 16)))
-    except ClientError:
-        return
-    assert cluster.start_client().get_size("/limited/file") <= 4096

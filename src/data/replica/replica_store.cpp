@@ -231,6 +231,18 @@ Task<ReplicaStore::View> ReplicaStore::get_view() {
   co_return View{version, index_};
 }
 
+Task<uint64_t> ReplicaStore::count_visible_bytes(bool is_exact) {
+  const auto permit = co_await index_mutex_.acquire();
+  if (is_exact) co_await update_index();
+  uint64_t byte_count = index_->get_visible_bytes();
+  if (is_exact) co_return byte_count;
+  for (const IndexChange& change : index_changes_) {
+    const auto* batch = std::get_if<BatchPointer>(&change);
+    if (batch != nullptr) byte_count += (*batch)->payload->get_original_size();
+  }
+  co_return byte_count;
+}
+
 Task<ReplicaImage> ReplicaStore::capture_image() {
   const auto permit = co_await index_mutex_.acquire();
   ReplicaImage image{.state = state_};

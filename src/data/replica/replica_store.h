@@ -50,6 +50,8 @@ class ReplicaStore {
   // the index.
   Task<View> get_view();
   Task<ReplicaImage> capture_image();
+  // Unless `is_exact`, it builds no index, and may count recently overwritten or truncated bytes.
+  Task<uint64_t> count_visible_bytes(bool is_exact);
   // Fails with kCorrupt, and remembers the chunks for repair, if the stored bytes are damaged.
   Task<Result<ChecksummedData>> read(DiskReadPlan plan, OutputForm form = OutputForm::kOriginal,
                                      ReadSource source = ReadSource::kCache);

@@ -46,6 +46,7 @@ ControlLoop::ControlLoop(SharedContext& server, DiskRouter& router, DiskManager&
   scrub_progress_.set_is_done(true);
   dispatcher_.add_handler(rpc::Role::kServer, this, &ControlLoop::handle_apply_fences);
   dispatcher_.add_handler(rpc::Role::kServer, this, &ControlLoop::handle_update_replicas);
+  dispatcher_.add_handler(rpc::Role::kServer, &usage_meter_, &UsageMeter::measure_replicas);
   dispatcher_.add_handler(rpc::Role::kServer, &key_policies_, &KeyPolicyStore::exchange_policies);
   dispatcher_.add_handler(rpc::Role::kServer, &server_lists_, &ServerListStore::save_list);
   dispatcher_.add_handler(rpc::Role::kServer, &inventory_, &Inventory::describe_disks);

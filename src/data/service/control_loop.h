@@ -7,6 +7,7 @@
 #include "data/service/key_policy_store.h"
 #include "data/service/rewrite_service.h"
 #include "data/service/space_monitor.h"
+#include "data/service/usage_meter.h"
 
 namespace leasefs::data {
 
@@ -76,6 +77,7 @@ class ControlLoop {
   KeyPolicyStore key_policies_{server_, router_, disks_};
   ServerListStore server_lists_{server_.runtime, router_, disks_};
   Inventory inventory_{server_.runtime, router_, disks_, server_lists_};
+  UsageMeter usage_meter_{server_.runtime, router_};
   rpc::Dispatcher dispatcher_;
   RewriteService rewrite_service_{router_, dispatcher_};
   std::optional<rpc::MetadataLink> link_;

@@ -5,6 +5,7 @@
 #include "metadata/namespace/incomplete_file_service.h"
 #include "metadata/namespace/inode_records.h"
 #include "metadata/namespace/permissions.h"
+#include "metadata/quota/usage_auditor.h"
 #include "protocol/open_request.h"
 #include "protocol/segment_limit.h"
 
@@ -174,7 +175,7 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
     }
 
     // The first write then asks again, and gets the error.
-    if (grant.iomode == pb::IOMODE_WRITE && !repair_.prepare_for_writing(*file)) {
+    if (grant.iomode == pb::IOMODE_WRITE && !prepare_for_writing(*file)) {
       grant.iomode = pb::IOMODE_READ;
     }
     grant.is_only_writer = grant.iomode == pb::IOMODE_WRITE && claim.confers_only_writer();
@@ -262,6 +263,11 @@ Task<Result<pb::LayoutGet::Reply>> LayoutService::get_layout(
                                                              request.known_epoch());
 }
 
+Status LayoutService::prepare_for_writing(const File& file) {
+  RETURN_IF_ERROR(auditor_.check_writable(file));
+  return repair_.prepare_for_writing(file);
+}
+
 Task<Status> LayoutService::grant_segment(const Caller& caller,
                                           const pb::LayoutGet::Request& request) {
   pb::Iomode iomode = request.iomode();
@@ -302,7 +308,7 @@ Task<Status> LayoutService::grant_segment(const Caller& caller,
     SegmentSet segments = layout->segments;
     segments.raise_iomode(range, iomode);
     CO_RETURN_IF_ERROR(check_segment_count(term_, *layout, segments));
-    if (is_writable) CO_RETURN_IF_ERROR(repair_.prepare_for_writing(term_.state.files.at(file_id)));
+    if (is_writable) CO_RETURN_IF_ERROR(prepare_for_writing(term_.state.files.at(file_id)));
     stored::Record record;
     stored::SegmentChange& change = *record.add_mutations()->mutable_grant_segment();
     change.set_layout_id(layout->id);

@@ -12,11 +12,13 @@
 
 namespace leasefs::metadata {
 
+class UsageAuditor;
+
 class LayoutService {
  public:
   LayoutService(Term& term, Sessions& sessions, const DataServers& servers, Grace& grace,
                 ConflictQueue& conflict_queue, LayoutEncoder& encoder, Repair& repair,
-                DirectoryLeases& directory_leases, RewriteChecker& rewrites)
+                DirectoryLeases& directory_leases, UsageAuditor& auditor, RewriteChecker& rewrites)
       : term_(term),
         sessions_(sessions),
         servers_(servers),
@@ -25,6 +27,7 @@ class LayoutService {
         encoder_(encoder),
         repair_(repair),
         directory_leases_(directory_leases),
+        auditor_(auditor),
         rewrites_(rewrites) {}
 
   Task<Result<pb::Open::Reply>> open_file(const Caller& caller, const pb::Open::Request& request);
@@ -50,6 +53,8 @@ class LayoutService {
   // Writes `record` together with the new layout.
   LayoutId write_layout(const Caller& caller, const pb::Open::Request& request,
                         const InitialGrant& grant, stored::Record record);
+  // Fails if `file` may not get a writable segment now.
+  Status prepare_for_writing(const File& file);
   Task<Status> grant_segment(const Caller& caller, const pb::LayoutGet::Request& request);
 
   Term& term_;
@@ -60,6 +65,7 @@ class LayoutService {
   LayoutEncoder& encoder_;
   Repair& repair_;
   DirectoryLeases& directory_leases_;
+  UsageAuditor& auditor_;
   RewriteChecker& rewrites_;
   OpenPacer open_pacer_{term_};
 };

@@ -18,10 +18,6 @@ constexpr uint64_t kAvailableBytesPerRequestedByte = 4;
 constexpr Duration kQuotaShortageDuration = 1s;
 constexpr Duration kRecallPollInterval = 2ms;
 
-uint64_t get_allocated_end(const File& file) {
-  return get_charged_bytes(file) >= file.size ? file.size : 0;
-}
-
 }  // namespace
 
 QuotaGrants::QuotaGrants(Term& term, Sessions& sessions, SpaceService& space)

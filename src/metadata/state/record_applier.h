@@ -127,6 +127,7 @@ class RecordApplier {
   void charge_trash_directory(const Inode& inode);
   Status set_unlinked_file_directory(const stored::Entry& entry);
   Status set_trash_retention(const stored::TrashRetention& change);
+  Status charge_unreported_bytes(const stored::UnreportedBytes& change);
   Status add_trash_entry(const stored::TrashEntry& entry);
   Status remove_trash_entry(uint64_t entry_id);
   void remove_inode_policies(const Inode& inode);

@@ -79,6 +79,7 @@ void encode_file(const File& file, absl::flat_hash_set<uint64_t>& ring_ids, stor
   if (file.losses) *message.mutable_losses() = file.losses->encode();
   message.set_hole_bytes(file.allocation.hole_bytes);
   message.set_saved_bytes(file.allocation.saved_bytes);
+  message.set_excess_bytes(file.allocation.excess_bytes);
   message.set_truncate_time(file.truncate_time);
   encode_released_ranges(file.released, *message.mutable_released());
   message.set_released_expiry(file.released_expiry);

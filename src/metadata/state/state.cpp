@@ -244,6 +244,8 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
       return retain_file(mutation.retain_file());
     case Kind::kSetLock:
       return set_lock(mutation.set_lock());
+    case Kind::kChargeUnreportedBytes:
+      return charge_unreported_bytes(mutation.charge_unreported_bytes());
     case Kind::kSetQuota:
       return set_quota(mutation.set_quota());
     case Kind::kSetUnlinkedFileDirectory:

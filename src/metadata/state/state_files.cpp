@@ -74,7 +74,7 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
             .released_expiry = message.released_expiry(),
             .fenced = decode_released_ranges(message.fenced()),
             .fence_id = message.fence_id()};
-  file.allocation = {message.hole_bytes(), message.saved_bytes()};
+  file.allocation = {message.hole_bytes(), message.saved_bytes(), message.excess_bytes()};
   ASSIGN_OR_RETURN(file.placement, decode_checked_placement(message.placement()));
   file.aborted_layout_ids.insert(message.aborted_layout_ids().begin(),
                                  message.aborted_layout_ids().end());

@@ -75,6 +75,15 @@ Status RecordApplier::set_trash_retention(const stored::TrashRetention& change) 
   return {};
 }
 
+Status RecordApplier::charge_unreported_bytes(const stored::UnreportedBytes& change) {
+  ASSIGN_OR_RETURN(File * file, get_file(change.file_id()));
+  const UsageUpdate update(state_, file->id);
+  Allocation allocation = file->allocation;
+  allocation.add_unreported_bytes(change.byte_count());
+  state_.replicas.resize_file(*file, file->size, allocation);
+  return {};
+}
+
 Status RecordApplier::add_trash_entry(const stored::TrashEntry& entry) {
   RETURN_IF_ERROR(get_inode(entry.file_id()));
   const UsageUpdate update(state_, entry.file_id());

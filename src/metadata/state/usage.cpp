@@ -170,7 +170,11 @@ std::optional<std::string> UsageTable::get_path(FileId directory_id) const {
 }
 
 uint64_t get_charged_bytes(const File& file) {
-  return file.size - file.allocation.hole_bytes;
+  return file.size - file.allocation.hole_bytes + file.allocation.excess_bytes;
+}
+
+uint64_t get_allocated_end(const File& file) {
+  return file.allocation.hole_bytes == 0 ? file.size : 0;
 }
 
 Charge compute_charge(const State& state, FileId file_id) {

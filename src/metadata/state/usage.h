@@ -119,6 +119,8 @@ class UsageTable {
 };
 
 uint64_t get_charged_bytes(const File& file);
+// The offset below which a write cannot raise that charge.
+uint64_t get_allocated_end(const File& file);
 // A file with names in several directories is charged once, to the one with the lowest id.
 Charge compute_charge(const State& state, FileId file_id);
 
