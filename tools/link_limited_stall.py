@@ -12,11 +12,13 @@ import concurrent.futures
 import contextlib
 import json
 import sys
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
+from support import checkpoint_faults  # noqa: E402
 from support.processes import wait_until  # noqa: E402
 from support.rate_limited_cluster import start_rate_limited_cluster  # noqa: E402
 
@@ -27,6 +29,9 @@ EVENT_NODE = "ds0"
 # A drain or rebalance moves older files with this share of the checkpoint's size.
 OLD_DATA_SHARE = 0.25
 OLD_FILE_COUNT = 4
+SLOW_RACK_FACTOR = 10
+EVENTS = ["none", "kill", "hang", "stutter", "drain", "rebalance", "network-outage", "restart-data",
+          "restart-all", "restart-rack", "rack-loss", "slow-rack", "unreachable-rack"]
 # In the logs of the metadata servers.
 COUNTED_MESSAGES = {"down_count": " is down: ", "slow_count": "is far slower",
                     "unreachable_count": " cannot reach ", "expired_count": "expired"}
@@ -54,6 +59,7 @@ def start_checkpoint(cluster: Any, options: argparse.Namespace, size: int,
     addresses = [cluster.create_link(machine) for machine in machines]
     machine_flags = []
     for machine in machines:
+        cluster.limit_link(machine, (options.client_link_mib_s or options.link_mib_s) * MIB)
         with cluster.enter_machine(machine):
             machine_flags.append([*flags, *create_mounts(cluster, options.mounts)])
 
@@ -76,8 +82,25 @@ def prepare_event(cluster: Any, options: argparse.Namespace, size: int) -> None:
         cluster.run_command("undrain", EVENT_NODE)
 
 
-def start_event(cluster: Any, event: str) -> None:
-    if event == "kill":
+def start_event(cluster: Any, options: argparse.Namespace, is_done: Callable[[], bool]) -> None:
+    event, rack = options.event, cluster.list_rack(0)
+    restarted_nodes = {"restart-data": cluster.list_nodes("ds"), "restart-rack": rack,
+                       "restart-all": cluster.list_nodes()}
+    if event in restarted_nodes:
+        checkpoint_faults.restart_nodes(cluster, restarted_nodes[event], options.outage_seconds)
+    elif event == "network-outage":
+        checkpoint_faults.interrupt_network(cluster, options.outage_seconds)
+    elif event == "rack-loss":
+        checkpoint_faults.cut_power(cluster, rack)
+    elif event == "slow-rack":
+        for node in rack:
+            cluster.limit_link(node, options.link_mib_s * MIB // SLOW_RACK_FACTOR)
+    elif event == "unreachable-rack":
+        machines = [f"client{index}" for index in range(options.client_machines)]
+        checkpoint_faults.drop_packets(cluster, rack, machines[-options.cut_machines:])
+    elif event == "stutter":
+        checkpoint_faults.pause_repeatedly(cluster, EVENT_NODE, is_done)
+    elif event == "kill":
         cluster.kill_nodes(EVENT_NODE)
     elif event == "hang":
         cluster.pause_node(EVENT_NODE)
@@ -112,7 +135,7 @@ def measure_stall(cluster: Any, options: argparse.Namespace) -> dict[str, object
     checkpoint = start_checkpoint(cluster, options, size, *flags)
     wait_until(lambda: checkpoint.done() or sum(get_loads()) >= options.at * options.servers,
                f"the servers have received {options.at} of the checkpoint")
-    start_event(cluster, options.event)
+    start_event(cluster, options, checkpoint.done)
     result = checkpoint.result()
     metadata_logs = "".join(cluster.read_log(node) for node in cluster.list_nodes("mds"))
     figures = {"data": result["data"], "verified": result["verified"],
@@ -122,12 +145,15 @@ def measure_stall(cluster: Any, options: argparse.Namespace) -> dict[str, object
     figures |= {name: metadata_logs.count(message) for name, message in COUNTED_MESSAGES.items()}
     if options.readers:
         return figures | {key: round(result[key], 4) for key in ("reader_p50_s", "reader_p99_s")}
-    return figures | {"max_server_load": round(max(get_loads()), 3)}
+    return figures | {"mean_server_load": round(sum(get_loads()) / options.servers, 3),
+                      "max_server_load": round(max(get_loads()), 3)}
 
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--servers", type=int, default=50)
+    parser.add_argument("--racks", type=int, default=0,
+                        help="by default each server is a failure domain")
     parser.add_argument("--link-mib-s", type=int, default=16, help="of each server, each way")
     parser.add_argument("--queue-ms", type=int, default=50,
                         help="the delay in a link's queue beyond which it drops packets")
@@ -135,6 +161,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--clients", type=int, help="by default 10 per server")
     parser.add_argument("--client-machines", type=int, default=0,
                         help="each has a link like a server's; by default clients have no limit")
+    parser.add_argument("--client-link-mib-s", type=int, help="by default that of a server")
     parser.add_argument("--mounts", type=int, default=0,
                         help="on each machine; by default clients use the library")
     parser.add_argument("--data-file", help="real data; by default it is incompressible")
@@ -147,19 +174,29 @@ def parse_options() -> argparse.Namespace:
     # The readers' file is written first, and its bytes would count towards --at.
     exclusive = parser.add_mutually_exclusive_group()
     exclusive.add_argument("--readers", type=int, default=0, help="clients that make small reads")
-    exclusive.add_argument("--event", choices=["none", "kill", "hang", "drain", "rebalance"],
-                           default="none")
+    exclusive.add_argument("--event", choices=EVENTS, default="none")
+    parser.add_argument("--outage-seconds", type=float, default=10,
+                        help="until the network or the last restarted server returns")
+    parser.add_argument("--cut-machines", type=int, default=1,
+                        help="the client machines from which the rack is unreachable")
     parser.add_argument("--at", type=float, default=0.5,
                         help="the share of the checkpoint that precedes the event")
     parser.add_argument("--directory", default="/dev/shm", help="the parent of the cluster")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if "rack" in options.event and options.racks == 0:
+        parser.error(f"--event {options.event} needs --racks")
+    if (options.event == "unreachable-rack"
+            and not 0 < options.cut_machines <= options.client_machines):
+        parser.error("--cut-machines must be between 1 and --client-machines")
+    return options
 
 
 def main() -> None:
     options = parse_options()
     with contextlib.ExitStack() as stack:
         cluster = start_rate_limited_cluster(stack, options.directory, options.servers,
-                                             options.link_mib_s * MIB, options.queue_ms)
+                                             options.link_mib_s * MIB, options.queue_ms,
+                                             options.racks)
         print(json.dumps(measure_stall(cluster, options)))
 
 

@@ -213,7 +213,8 @@ void SimulatedNetwork::transmit_packet(Packet packet, bool is_ordered) {
   const Node* destination = packet.source.get_remote().get_state().node;
   const auto position =
       destination != nullptr ? link_queues_.find(destination->get_index()) : link_queues_.end();
-  if (position != link_queues_.end() && position->second.bytes_per_second > 0) {
+  if (position != link_queues_.end() && position->second.bytes_per_second > 0 &&
+      !(options_.queues_only_payloads && packet.frame.payload.empty())) {
     LinkQueue& queue = position->second;
     arrival_time = queue.end_time =
         std::max(arrival_time, queue.end_time) +

@@ -19,6 +19,8 @@ struct NetworkOptions {
   double duplicate_probability = 0;
   // The probability that closing a connection discards the frames that it has in flight.
   double discard_on_close_probability = 0;
+  // As with fair queueing, a frame without a payload waits only for those of its own connection.
+  bool queues_only_payloads = false;
 };
 
 struct FrameEvent {

@@ -2,6 +2,7 @@
 
 import ipaddress
 import os
+import re
 import subprocess
 import tempfile
 from pathlib import Path
@@ -18,13 +19,18 @@ class RateLimitedCluster(Cluster):
     """Each data server receives and sends at most `bytes_per_second`, replica copies included.
 
     The other nodes and the clients stay in the caller's private namespace, which routes between
-    the data servers. It has one interface for each, with the name of the node.
+    the data servers. It has one interface for each, with the name of the node. With a
+    `rack_count`, the data servers form that many failure domains.
     """
 
-    def __init__(self, directory, data_servers, bytes_per_second, queue_ms=50, **options):
+    def __init__(self, directory, data_servers, bytes_per_second, queue_ms=50, rack_count=0,
+                 **options):
         check_private_network()
         super().__init__(directory, data_servers, **options)
-        self._queue = f"root tbf rate {bytes_per_second}bps burst 256k latency {queue_ms}ms"
+        self.addresses = {}  # Of the machines that have a link.
+        self._bytes_per_second = bytes_per_second
+        self._queue_ms = queue_ms
+        self._rack_count = rack_count
         self._namespaces = {}
 
     def start_all_nodes(self):
@@ -41,6 +47,11 @@ class RateLimitedCluster(Cluster):
             _replace_hosts(self.directory / node / "config.toml",
                            [config["listen_address"], config["metrics_address"]],
                            self.create_link(node))
+        for index in range(self._rack_count):
+            for node in self.list_rack(index):
+                path = self.directory / node / "config.toml"
+                path.write_text(re.sub("(?m)^failure_domain.*", f'failure_domain = "rack{index}"',
+                                       path.read_text()))
         self.start_nodes(self.list_nodes("mds") + self.list_nodes("ds"))
         self.wait_until_healthy()
 
@@ -49,6 +60,18 @@ class RateLimitedCluster(Cluster):
             return super().start_node(node)
         with self.enter_machine(node):
             return super().start_node(node)
+
+    def list_rack(self, index):
+        count = len(self.list_nodes("ds"))
+        return [f"ds{number}" for number in range(count)
+                if number * self._rack_count // count == index]
+
+    def limit_link(self, node, bytes_per_second):
+        command = (f"qdisc replace dev {node} root tbf rate {bytes_per_second}bps burst 256k "
+                   f"latency {self._queue_ms}ms")
+        _run_batch("tc", command)
+        with self.enter_machine(node):
+            _run_batch("tc", command)
 
     def enter_machine(self, node):
         return enter_network(self._namespaces[node])
@@ -75,7 +98,7 @@ class RateLimitedCluster(Cluster):
 
     def create_link(self, node):
         """Creates the namespace of a data server or client machine, and returns its address."""
-        address = FIRST_SERVER_ADDRESS + len(self._namespaces)
+        address = self.addresses[node] = FIRST_SERVER_ADDRESS + len(self._namespaces)
         with enter_private_network():
             namespace = self._namespaces[node] = open_current_network()
         _run_batch("ip", f"link add name {node} type veth peer name {node} "
@@ -84,12 +107,12 @@ class RateLimitedCluster(Cluster):
         with enter_network(namespace):
             self._configure_interface(node, address, ROUTER_ADDRESS)
             _run_batch("ip", f"route add default via {ROUTER_ADDRESS}")
+        self.limit_link(node, self._bytes_per_second)
         return address
 
     def _configure_interface(self, name, address, peer_address):
         _run_batch("ip", f"address add {address} peer {peer_address} dev {name}",
                    f"link set dev {name} mtu 9000 up")
-        _run_batch("tc", f"qdisc add dev {name} {self._queue}")
 
 
 def start_rate_limited_cluster(stack, parent_directory, *arguments, **options):

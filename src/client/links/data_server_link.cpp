@@ -18,6 +18,9 @@ constexpr Duration kMaxTransferDuration = 1h;
 // A missed probe only redirects READs to another replica, so its timeout can be short.
 constexpr Duration kProbeTimeout = 200ms;
 constexpr Duration kExemptionInterval = 1min;
+// A read channel that has missed a PING, and is silent for this long, may be in TCP's
+// retransmission backoff.
+constexpr Duration kReadChannelPingTimeout = 3s;
 constexpr Duration kUnreachableAfter = 2s;
 // Failures that are further apart than this are unrelated.
 constexpr Duration kFailureMemory = 5s;
@@ -45,6 +48,7 @@ DataServerLink::DataServerLink(Runtime& runtime, rpc::Network& network, ServerId
 void DataServerLink::set_address(const pb::ServerAddress& address) {
   name_ = address.name();
   is_up_ = address.is_up();
+  domain_index_ = address.domain_index();
   if (address_ == address.address()) return;
   address_ = address.address();
   is_misdirected_ = false;
@@ -248,8 +252,12 @@ void DataServerLink::record_failure() {
   last_failure_time_ = runtime_.get_time();
 }
 
-void DataServerLink::close_channels() {
+void DataServerLink::close_write_channel() {
   if (write_channel_) write_channel_->close();
+}
+
+void DataServerLink::close_channels() {
+  close_write_channel();
   if (read_channel_) read_channel_->close();
 }
 
@@ -301,7 +309,12 @@ void DataServerLink::mark_unreachable() {
 
 Task<bool> DataServerLink::ping_server() {
   const LocalTime ping_time = runtime_.get_time();
-  if (co_await call<pb::Ping>(read_channel_, {}, kPingTimeout)) co_return true;
+  if (has_missed_ping_ && read_channel_ && get_pending_read_count() == 0 &&
+      ping_time - read_channel_->get_last_receive_time() >= kReadChannelPingTimeout) {
+    read_channel_->close();
+  }
+  has_missed_ping_ = !co_await call<pb::Ping>(read_channel_, {}, kPingTimeout);
+  if (!has_missed_ping_) co_return true;
   co_return read_channel_ && read_channel_->get_last_receive_time() > ping_time + kPingTimeout / 2;
 }
 

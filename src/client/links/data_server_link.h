@@ -34,6 +34,7 @@ class DataServerLink {
   [[nodiscard]] const std::string& get_name() const { return name_; }
   // As last reported by the metadata server.
   [[nodiscard]] bool is_up() const { return is_up_; }
+  [[nodiscard]] uint32_t get_domain_index() const { return domain_index_; }
   // True if the last call failed in transport, recently.
   [[nodiscard]] bool is_failing() const;
   // True if calls have failed in transport for long enough to justify a LAYOUTERROR.
@@ -85,6 +86,8 @@ class DataServerLink {
   [[nodiscard]] std::optional<LocalTime> get_silence_start() const;
   // Closes the write channel if it stays silent for the timeout of a call.
   void ping_write_channel();
+  // Fails its calls, whose repetitions open a new one.
+  void close_write_channel();
   // Returns true if the server answers on the read channel within kPingTimeout.
   Task<bool> ping_server();
   // Fails all calls, and makes is_unreachable() true.
@@ -117,8 +120,10 @@ class DataServerLink {
   uint32_t queue_offset_;  // For RESERVE.
   std::string name_;
   std::string address_;
+  uint32_t domain_index_ = 0;
   bool is_up_ = false;
-  bool is_misdirected_ = false;  // Another server has refused the latest request with `name_`.
+  bool has_missed_ping_ = false;  // In the last ping_server().
+  bool is_misdirected_ = false;   // Another server has refused the latest request with `name_`.
   rpc::ChannelPointer write_channel_;
   rpc::ChannelPointer read_channel_;
   uint64_t acknowledged_write_count_ = 0;

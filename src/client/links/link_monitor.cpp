@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include <vector>
+#include <ranges>
 
 #include "client/links/data_server_link.h"
 
@@ -18,7 +18,13 @@ constexpr size_t kMaxReportedSuspicionCount = 2;
 // A timer that fires later than this shows that the process was not running, so a reply may have
 // arrived and be unread.
 constexpr Duration kMaxTimerLateness = 250ms;
-constexpr size_t kMaxSampleSize = 16;
+// After an interruption, TCP's retransmission backoff keeps a connection silent for up to as long
+// again. A silence of this duration is not left to it.
+constexpr Duration kLongSilence = 3s;
+constexpr int kMissedPingCountForMassProbe = 2;
+constexpr Duration kMinMassProbeInterval = 2s;
+constexpr size_t kClusterSampleSize = 16;
+constexpr size_t kDomainSampleSize = 5;
 constexpr Duration kSampleLifetime = 1s;
 // TCP's retransmission backoff can stop every connection of a congested client for seconds.
 constexpr Duration kCongestionMemory = 10s;
@@ -62,23 +68,47 @@ Duration LinkMonitor::draw_check_interval() {
 
 Task<> LinkMonitor::monitor_links() {
   for (bool is_busy = true; is_busy;) {
-    co_await sleep_for(runtime_, draw_check_interval());
+    for (Duration delay = draw_check_interval(); delay > 0s; delay -= kLongSilence) {
+      co_await sleep_for(runtime_, std::min(delay, kLongSilence));
+      if (are_all_links_silent()) break;
+    }
     is_busy = false;
-    LocalTime earliest_start = runtime_.get_time() - kMinSilence;
-    std::optional<ServerId> silent_server_id;
     for (auto& [server_id, link] : links_) {
       link.abandon_expired_writes();
-      const std::optional<LocalTime> silence_start = link.get_silence_start();
-      is_busy |= silence_start.has_value();
-      if (silence_start && *silence_start <= earliest_start &&
-          !probed_server_ids_.contains(server_id)) {
-        earliest_start = *silence_start;
-        silent_server_id = server_id;
-      }
+      is_busy |= link.get_silence_start().has_value();
     }
-    if (silent_server_id) {
-      probe_scope_.spawn(probe_silent_link(*silent_server_id, links_.at(*silent_server_id)));
+    if (const std::vector<ServerId> ids = list_silent_links(); !ids.empty()) {
+      probe_scope_.spawn(probe_silent_link(ids.front(), links_.at(ids.front())));
     }
+  }
+}
+
+std::vector<ServerId> LinkMonitor::list_silent_links() const {
+  std::vector<std::pair<LocalTime, ServerId>> entries;
+  for (const auto& [server_id, link] : links_) {
+    const std::optional<LocalTime> silence_start = link.get_silence_start();
+    if (silence_start && runtime_.get_time() - *silence_start >= kMinSilence &&
+        !probed_server_ids_.contains(server_id)) {
+      entries.emplace_back(*silence_start, server_id);
+    }
+  }
+  std::ranges::sort(entries);
+  const auto server_ids = std::views::values(entries);
+  return {server_ids.begin(), server_ids.end()};
+}
+
+bool LinkMonitor::are_all_links_silent() const {
+  const LocalTime max_time = runtime_.get_time() - kLongSilence / 2;
+  return std::ranges::all_of(links_, [&](const auto& entry) {
+    return entry.second.get_silence_start().value_or(max_time) <= max_time;
+  });
+}
+
+void LinkMonitor::probe_silent_links() {
+  if (runtime_.get_time() < next_mass_probe_time_) return;
+  next_mass_probe_time_ = runtime_.get_time() + kMinMassProbeInterval;
+  for (const ServerId server_id : list_silent_links()) {
+    probe_scope_.spawn(probe_silent_link(server_id, links_.at(server_id)));
   }
 }
 
@@ -92,12 +122,18 @@ Task<> LinkMonitor::probe_silent_link(ServerId server_id, DataServerLink& link) 
   // A server that has rebooted answers on a new channel, and resets this one only if it is used.
   link.ping_write_channel();
   LocalTime ping_time = runtime_.get_time() + kWriteChannelPingTimeout;
+  const LocalTime stuck_time = std::max(silence_start.value_or(ping_time) + kLongSilence,
+                                        ping_time + DataServerLink::kPingTimeout);
   for (int missed_count = 0; missed_count < kMissedPingCountForFailure;) {
     co_await sleep_for(runtime_, std::max<Duration>(ping_time - runtime_.get_time(), 0s));
     if (link.get_silence_start() != silence_start) co_return;
     ping_time = runtime_.get_time() + DataServerLink::kPingTimeout;
     const bool is_alive = co_await link.ping_server();
     if (link.get_silence_start() != silence_start) co_return;
+    if (is_alive && !is_congested() && runtime_.get_time() >= stuck_time) {
+      link.close_write_channel();
+      co_return probe_silent_links();
+    }
     if (is_alive || is_congested()) {
       missed_count = 0;
       suspected_server_ids_.erase(server_id);
@@ -108,39 +144,58 @@ Task<> LinkMonitor::probe_silent_link(ServerId server_id, DataServerLink& link) 
         reported_file_ids_.clear();
         suspicion_raised_.notify_all();
       }
+      if (missed_count == kMissedPingCountForMassProbe && link.is_up()) probe_silent_links();
     }
   }
   link.mark_unreachable();
 }
 
 Task<bool> LinkMonitor::detect_isolation() {
-  if (sample_scope_.get_task_count() == 0 && runtime_.get_time() >= next_sample_time_) {
-    start_sample();
-  }
-  while (2 * sample_reply_count_ < sample_size_) {
-    if (sample_scope_.get_task_count() == 0) co_return true;
+  const Sample& sample = refresh_sample(std::nullopt, kClusterSampleSize);
+  while (2 * sample.reply_count < sample.size) {
+    if (sample.pending_count == 0) co_return true;
     co_await sample_changed_.wait();
   }
   co_return false;
 }
 
-// The sample is deterministic. An isolated machine has many clients, and with random samples one of
-// them would find a reachable majority by chance.
-void LinkMonitor::start_sample() {
-  std::vector<DataServerLink*> up_links;
-  for (auto& [server_id, link] : links_) {
-    if (link.is_up()) up_links.push_back(&link);
-  }
-  sample_size_ = std::min(up_links.size(), kMaxSampleSize);
-  sample_reply_count_ = 0;
-  for (size_t index = 0; index < sample_size_; ++index) {
-    sample_scope_.spawn(sample_server(*up_links[index * up_links.size() / sample_size_]));
-  }
+Task<LinkMonitor::FailureScope> LinkMonitor::find_failure_scope(ServerId server_id) {
+  const Sample& domain = refresh_sample(links_.at(server_id).get_domain_index(), kDomainSampleSize);
+  if (co_await detect_isolation()) co_return FailureScope::kCluster;
+  while (domain.reply_count == 0 && domain.pending_count > 0) co_await sample_changed_.wait();
+  co_return domain.reply_count == 0 && domain.size > 0 ? FailureScope::kDomain
+                                                       : FailureScope::kServer;
 }
 
-Task<> LinkMonitor::sample_server(DataServerLink& link) {
-  if (co_await link.ping_server()) ++sample_reply_count_;
-  next_sample_time_ = runtime_.get_time() + kSampleLifetime;
+// The sample is deterministic. An isolated machine has many clients, and with random samples one of
+// them would find a reachable majority by chance.
+const LinkMonitor::Sample& LinkMonitor::refresh_sample(std::optional<uint32_t> domain_index,
+                                                       size_t max_size) {
+  Sample& sample = samples_[domain_index];
+  if (sample.pending_count > 0 || runtime_.get_time() < sample.expiry) return sample;
+  std::vector<DataServerLink*> links;
+  for (auto& [server_id, link] : links_) {
+    if (link.is_up() && (!domain_index || link.get_domain_index() == *domain_index)) {
+      links.push_back(&link);
+    }
+  }
+  if (domain_index && links.size() == 1) links.clear();  // One server is no evidence of more.
+  // Each domain gets its share, however the servers are numbered.
+  std::ranges::sort(links, {}, [](const DataServerLink* link) {
+    return std::pair(link->get_domain_index(), std::string_view(link->get_name()));
+  });
+  const size_t size = std::min(links.size(), max_size);
+  sample = {.size = size, .pending_count = size};
+  for (size_t index = 0; index < size; ++index) {
+    sample_scope_.spawn(sample_server(*links[index * links.size() / size], sample));
+  }
+  return sample;
+}
+
+Task<> LinkMonitor::sample_server(DataServerLink& link, Sample& sample) {
+  if (co_await link.ping_server()) ++sample.reply_count;
+  --sample.pending_count;
+  sample.expiry = runtime_.get_time() + kSampleLifetime;
   sample_changed_.notify_all();
 }
 

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <set>
+#include <vector>
 
 #include "common/async.h"
 #include "protocol/limits.h"
@@ -22,11 +23,20 @@ class DataServerLink;
 // | unanswered | No frame for another 0.4 s                         | PINGs on the read channel |
 // | suspected  | One of those has had no reply for 1 s              | Report a suspicion        |
 // | failed     | Four in a row have had none                        | Close, report a failure   |
+// | stuck      | They have replies, and no frame has come for 3 s   | Replace the write channel |
 //
 // All clients wait for the slowest server, and their PINGs would slow it further. So a pool looks
-// for a silent link at most four times per second, and all pools together 500 times.
+// for a silent link at most four times per second, and all pools together 500 times, unless all
+// links of a pool are silent. A broken path affects many links, so a link that is stuck or has
+// missed two PINGs has all silent ones probed.
 class LinkMonitor {
  public:
+  enum class FailureScope : uint8_t {
+    kServer,
+    kDomain,   // None of a sample of the servers in its failure domain answers.
+    kCluster,  // Most of a sample of all servers do not answer.
+  };
+
   // `links` must outlive the monitor.
   LinkMonitor(Runtime& runtime, std::map<ServerId, DataServerLink>& links)
       : runtime_(runtime), links_(links), suspicion_raised_(runtime), sample_changed_(runtime) {}
@@ -49,13 +59,28 @@ class LinkMonitor {
   // Returns true if most of a sample of the servers that are up answer no PING. Failed writes
   // cannot show that, because a writer blocks on the first few. Callers share a recent result.
   Task<bool> detect_isolation();
+  // Returns what else this client cannot reach besides the server.
+  Task<FailureScope> find_failure_scope(ServerId server_id);
 
  private:
+  // PINGs to some of the servers that are up.
+  struct Sample {
+    size_t size = 0;
+    size_t pending_count = 0;
+    size_t reply_count = 0;
+    LocalTime expiry = LocalTime::min();
+  };
+
   Duration draw_check_interval();
   Task<> monitor_links();
+  // Returns the links that are silent and have no probe, the longest silent one first.
+  [[nodiscard]] std::vector<ServerId> list_silent_links() const;
+  [[nodiscard]] bool are_all_links_silent() const;
+  void probe_silent_links();
   Task<> probe_silent_link(ServerId server_id, DataServerLink& link);
-  void start_sample();
-  Task<> sample_server(DataServerLink& link);
+  // Samples the domain, or the cluster if `domain_index` is unset.
+  const Sample& refresh_sample(std::optional<uint32_t> domain_index, size_t max_size);
+  Task<> sample_server(DataServerLink& link, Sample& sample);
 
   Runtime& runtime_;
   std::map<ServerId, DataServerLink>& links_;
@@ -64,9 +89,8 @@ class LinkMonitor {
   std::set<ServerId> suspected_server_ids_;
   std::set<FileId> reported_file_ids_;
   Condition suspicion_raised_;
-  LocalTime next_sample_time_ = LocalTime::min();
-  size_t sample_size_ = 0;
-  size_t sample_reply_count_ = 0;
+  LocalTime next_mass_probe_time_ = LocalTime::min();
+  std::map<std::optional<uint32_t>, Sample> samples_;  // By domain index.
   Condition sample_changed_;
   TaskScope sample_scope_;
   TaskScope probe_scope_;

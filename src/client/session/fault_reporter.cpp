@@ -30,8 +30,10 @@ Task<Status> FaultReporter::report_server(ServerId server_id, ServerFault fault)
   request.set_is_full(fault == ServerFault::kFull);
   request.set_is_suspicion(fault == ServerFault::kSuspected);
   if (fault != ServerFault::kFull) {
-    request.set_is_client_isolated(
-        co_await layout_.get_pool().get_link_monitor().detect_isolation());
+    const LinkMonitor::FailureScope scope =
+        co_await layout_.get_pool().get_link_monitor().find_failure_scope(server_id);
+    request.set_is_client_isolated(scope == LinkMonitor::FailureScope::kCluster);
+    request.set_is_domain_unreachable(scope == LinkMonitor::FailureScope::kDomain);
   }
   CO_RETURN_IF_ERROR(co_await layout_.call<pb::LayoutError>(std::move(request)));
   // Most suspicions under load are ignored, and a new placement is announced anyway.

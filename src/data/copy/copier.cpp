@@ -18,12 +18,16 @@ constexpr uint64_t kMinDiskBudgetBytes = 24 * kMiB;
 constexpr Duration kOpenTimeout = 10s;
 // A peer that the metadata server deems down is asked too, but must not hold up the round.
 constexpr Duration kDownPeerOpenTimeout = 500ms;
+// An incomplete peer may have been retired for its slowness, so a complete one gets this long to
+// answer too.
+constexpr Duration kCompletePeerTimeout = 500ms;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 2s;
 
 }  // namespace
 
-// Asks all peers at once and uses them in the order of their replies, so a hung one costs nothing.
+// Asks all peers at once and uses them in the order of their replies, complete ones first, so a
+// hung one costs little.
 struct Copier::Round {
   ~Round() {
     for (const Source& source : opened_sources) {
@@ -42,10 +46,32 @@ struct Copier::Round {
   size_t uncopied_up_count = 0;    // and those of them that are up.
   // Empty once the batches of one of them have been copied.
   absl::InlinedVector<ServerId, 2> required_source_ids;
+  LocalTime complete_peer_deadline = target.server.runtime.get_time() + kCompletePeerTimeout;
 
   [[nodiscard]] bool is_done() const {
     return result.has_enough_sources && !target.replica.is_behind() &&
            target.store.get_corrupt_chunk_count() == 0 && !target.replica.has_unconfirmed_batches();
+  }
+  // `remaining_count` includes the peers that have yet to answer.
+  Task<Source> take_source(size_t remaining_count) {
+    const auto is_complete = [](const Source& source) {
+      return source.reply && source.reply->session_id() != 0 && !source.reply->is_incomplete();
+    };
+    const auto has_work = [](const Source& source) {
+      return source.reply && source.reply->session_id() != 0;
+    };
+    while (opened_sources.empty()) co_await source_opened.wait();
+    while (opened_sources.size() < remaining_count && has_work(opened_sources.front()) &&
+           std::ranges::none_of(opened_sources, is_complete)) {
+      const Duration timeout = complete_peer_deadline - target.server.runtime.get_time();
+      if (timeout <= 0s) break;
+      co_await source_opened.wait(timeout);
+    }
+    auto position = std::ranges::find_if(opened_sources, is_complete);
+    if (position == opened_sources.end()) position = opened_sources.begin();
+    Source source = std::move(*position);
+    opened_sources.erase(position);
+    co_return source;
   }
   void update_result() {
     result.has_enough_sources |= uncopied_up_count == 0 && required_source_ids.empty();
@@ -183,9 +209,7 @@ Task<Status> Copier::run_round(Replica& replica, Job& job) {
   Status status = make_error(ErrorCode::kNotReady, "no peer has the missing data");
   size_t exhausted_peer_count = 0;
   for (size_t i = 0; i < assignment.peer_ids.size() && !round->is_done(); ++i) {
-    while (round->opened_sources.empty()) co_await round->source_opened.wait();
-    Source source = std::move(round->opened_sources.front());
-    round->opened_sources.pop_front();
+    Source source = co_await round->take_source(assignment.peer_ids.size() - i);
     const std::string name = source.server_name;
     if (const Status outcome = co_await copy_from_peer(*round, std::move(source)); !outcome) {
       status = make_error(outcome.error().code, "peer {}: {}", name, outcome.error().message);

@@ -15,8 +15,7 @@ class CopyStallDetector {
   CopyStallDetector(Term& term, const DataServers& servers, Callback on_stall);
 
   // True if the server had a stall within `period`, and has neither copied nor restarted since.
-  [[nodiscard]] bool has_stalled(ServerId server_id,
-                                 Duration period = FailureDetector::kAvoidanceDuration) const;
+  [[nodiscard]] bool has_stalled(ServerId server_id, Duration period = kAvoidanceDuration) const;
 
  private:
   [[nodiscard]] Duration get_stall_timeout(const File& file, const StripePlacement& stripe) const;

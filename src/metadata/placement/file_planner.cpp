@@ -17,14 +17,14 @@ constexpr uint64_t kDiskBytesPerMovedByte = 2;
 constexpr size_t kMaxRetryCount = 32;
 constexpr size_t kMaxRetriedStripeCount = 4096;
 
-uint32_t get_copy_count(const CopyCounts& counts, ServerId server_id) {
-  const uint32_t* count = find_value(counts, server_id);
-  return count != nullptr ? *count : 0;
+CopyCount get_copy_count(const CopyCounts& counts, ServerId server_id) {
+  const CopyCount* count = find_value(counts, server_id);
+  return count != nullptr ? *count : CopyCount();
 }
 
 bool has_repair_delay_expired(const Term& term, const RegisteredServer& server) {
   return server.health == Health::kDown &&
-         term.runtime.get_time() - server.health_change_time >= term.options.repair_delay;
+         term.runtime.get_time() - server.repair_delay_start_time >= term.options.repair_delay;
 }
 
 }  // namespace
@@ -51,6 +51,9 @@ std::optional<FilePlan> FilePlanner::plan_file() {
     if (!is_regular(stripe)) stripes.push_back(stripe);
   }
   if (stripes.empty()) return std::nullopt;
+  may_drop_writable_replicas_ =
+      file_.writer_ids.empty() ||
+      std::ranges::none_of(stripes, std::bind_front(&FilePlanner::is_being_repaired, this));
   FilePlan best_plan = plan_stripes(stripes);
   if (!options_.is_written || planned_amounts_.empty()) return best_plan;
   for (size_t retry_count = std::min(kMaxRetryCount, kMaxRetriedStripeCount / stripes.size());
@@ -78,7 +81,7 @@ FilePlan FilePlanner::plan_stripes(std::span<uint32_t> stripes) {
 
 void FilePlanner::discard_targets() {
   for (const ServerId id : std::exchange(counted_target_ids_, {})) {
-    --options_.get_total_copy_counts()[id];
+    --options_.get_total_copy_counts()[id].as_target;
   }
   planned_amounts_.clear();
   candidates_.reset();
@@ -89,7 +92,8 @@ void FilePlanner::count_copies(CopyCounts& counts) const {
   for (const uint32_t stripe : list_relevant_stripes()) {
     if (is_regular(stripe)) continue;
     for (const ReplicaPlacement& replica : file_.placement.stripes[stripe].replicas) {
-      ++counts[replica.server_id];
+      CopyCount& count = counts[replica.server_id];
+      ++(replica.state == pb::REPLICA_SYNCING ? count.as_target : count.as_source);
     }
   }
 }
@@ -114,7 +118,8 @@ ServerAvailability FilePlanner::get_server_availability(ServerId server_id) cons
   const RegisteredServer& server = servers_.get_server(server_id);
   if (server.health == Health::kConnecting) return ServerAvailability::kAbsent;
   if (server.health == Health::kDown) {
-    const bool is_due = options_.is_written || is_repair_due(term_, server);
+    const bool is_due =
+        (options_.is_written && !servers_.is_in_outage()) || is_repair_due(term_, server);
     return is_due ? ServerAvailability::kDown : ServerAvailability::kAbsent;
   }
   const LocalTime* rejected_until = find_value(hints_.rejected_until, server_id);
@@ -150,9 +155,15 @@ bool FilePlanner::is_repair_target_down(uint32_t stripe, ServerId server_id) con
          });
 }
 
+bool FilePlanner::is_empty_replica_down(uint32_t stripe, ServerId server_id) const {
+  return options_.is_written && servers_.get_server(server_id).health == Health::kDown &&
+         get_stripe_content(file_, stripe) == StripeContent::kNothing;
+}
+
 ServerAvailability FilePlanner::get_availability(uint32_t stripe, ServerId server_id) const {
   const ServerAvailability availability = get_server_availability(server_id);
-  if (availability == ServerAvailability::kAbsent && is_repair_target_down(stripe, server_id)) {
+  if (availability == ServerAvailability::kAbsent &&
+      (is_repair_target_down(stripe, server_id) || is_empty_replica_down(stripe, server_id))) {
     return ServerAvailability::kDown;
   }
   if (availability == ServerAvailability::kUnwritable && is_full_replica_kept(stripe, server_id)) {
@@ -189,6 +200,18 @@ bool FilePlanner::is_regular(uint32_t stripe) const {
   };
   return placement.replicas.size() == file_.mirror_count &&
          term_.state.replicas.count_mirrors(placement, is_healthy) == file_.mirror_count;
+}
+
+bool FilePlanner::is_being_repaired(uint32_t stripe) const {
+  const StripePlacement placement = file_.placement.stripes[stripe];
+  const uint32_t available_count = servers_.count_available_replicas(placement);
+  return available_count > 0 && available_count < file_.mirror_count &&
+         std::ranges::any_of(
+             placement.replicas,
+             [&](const ReplicaPlacement& replica) {
+               return replica.state == pb::REPLICA_SYNCING &&
+                      get_availability(stripe, replica.server_id) == ServerAvailability::kHealthy;
+             });
 }
 
 bool FilePlanner::is_move_voluntary(uint32_t stripe) const {
@@ -235,7 +258,7 @@ bool FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
   const auto get_domain = [&](ServerId id) { return servers_.get_server(id).domain_index; };
   const auto may_reinstate = [&](ServerId id) {
     const RegisteredServer& server = servers_.get_server(id);
-    return !server.has_empty_disk && !server.report.is_full() &&
+    return !server.has_empty_disk && !server.is_rejoining && !server.report.is_full() &&
            get_availability(stripe, id) == ServerAvailability::kHealthy;
   };
   const auto find_stripe_target = [&](const StripePlacement& placement,
@@ -255,6 +278,7 @@ bool FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
                    .is_empty = get_stripe_content(file_, stripe) == StripeContent::kNothing,
                    .needs_source = needs_source(stripe),
                    .may_start_move = options_.may_start_moves,
+                   .may_drop_writable_replicas = may_drop_writable_replicas_,
                    .retained_ids = retained_ids,
                    .get_availability = get_stripe_availability,
                    .get_domain = get_domain,
@@ -418,9 +442,10 @@ std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePl
       if (is_voluntary) moves_.push_back({target->server_id, stripe, disk_bytes});
     }
     if (!file_.writer_ids.empty()) {
-      ++target->copy_count;
+      ++target->copy_count.as_target;
       counted_target_ids_.push_back(target->server_id);
-      target->total_copy_count = ++options_.get_total_copy_counts()[target->server_id];
+      target->total_copy_count.as_target =
+          ++options_.get_total_copy_counts()[target->server_id].as_target;
     }
     return target->server_id;
   }

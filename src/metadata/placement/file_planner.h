@@ -44,8 +44,7 @@ struct FilePlan {
   size_t unrepaired_stripe_count = 0;  // Stripes with a failed replica that has no target.
 };
 
-// By server id, the copies that writers wait for, with that server as source or target.
-using CopyCounts = absl::flat_hash_map<ServerId, uint32_t>;
+using CopyCounts = absl::flat_hash_map<ServerId, CopyCount>;
 
 // Returns the rest of the server's maintenance period, or 0.
 Duration get_remaining_maintenance(const Term& term, ServerId server_id);
@@ -83,6 +82,8 @@ class FilePlanner {
   [[nodiscard]] ServerAvailability get_server_availability(ServerId server_id) const;
   [[nodiscard]] ServerAvailability get_availability(uint32_t stripe, ServerId server_id) const;
   [[nodiscard]] bool is_regular(uint32_t stripe) const;
+  // True if the stripe lacks a mirror, and a copy is under way that will supply it.
+  [[nodiscard]] bool is_being_repaired(uint32_t stripe) const;
   // True if the stripe needs a new replica only for a drain or a rebalance.
   [[nodiscard]] bool is_move_voluntary(uint32_t stripe) const;
   [[nodiscard]] bool needs_source(uint32_t stripe) const;
@@ -93,6 +94,9 @@ class FilePlanner {
   // True for a syncing replica whose server has been down for repair_delay, while another replica
   // of the stripe is retired or due for repair.
   [[nodiscard]] bool is_repair_target_down(uint32_t stripe, ServerId server_id) const;
+  // True if a writer is about to use a replica that is down and has no data. It moves without a
+  // copy, so even during an outage.
+  [[nodiscard]] bool is_empty_replica_down(uint32_t stripe, ServerId server_id) const;
   // See FilePlan::pending_stripe.
   [[nodiscard]] bool is_stripe_pending(uint32_t stripe, const StripePlacement& placement) const;
   // Plans `stripes` in order, and moves those that stay unrepaired to the front.
@@ -116,6 +120,8 @@ class FilePlanner {
   const PlacementHints& hints_;
   const Options options_;
   const LocalTime now_;
+  // False until the last repair of a written file ends, so that all stripes share one epoch.
+  bool may_drop_writable_replicas_ = true;
   std::optional<std::vector<Candidate>> candidates_;
   std::vector<SpaceLedger::Move> moves_;
   std::vector<ServerId> counted_target_ids_;  // Those added to get_total_copy_counts().

@@ -114,9 +114,11 @@ Status check_striping(const pb::StripingOptions& striping) {
 
 Candidate* select_target(Runtime& runtime, std::span<Candidate> candidates,
                          absl::FunctionRef<bool(const Candidate&)> is_eligible) {
+  // A target receives the whole replica over the link that the writers fill; a source only sends.
   const auto get_rank = [](const Candidate& candidate) {
-    return std::tuple(candidate.is_suspected, candidate.copy_count, candidate.total_copy_count,
-                      candidate.replica_count);
+    return std::tuple(candidate.is_suspected, candidate.copy_count.as_target,
+                      candidate.total_copy_count.as_target, candidate.copy_count.as_source,
+                      candidate.total_copy_count.as_source, candidate.replica_count);
   };
   Candidate* target = nullptr;
   uint64_t total_weight = 0;

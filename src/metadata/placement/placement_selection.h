@@ -15,6 +15,12 @@ namespace leasefs::metadata {
 
 class RingSelector;
 
+// The copies of one server that writers wait for.
+struct CopyCount {
+  uint32_t as_target = 0;
+  uint32_t as_source = 0;
+};
+
 // A server that can take new replicas.
 struct Candidate {
   ServerId server_id = 0;
@@ -22,9 +28,8 @@ struct Candidate {
   uint64_t free_bytes = 0;
   bool is_suspected = false;   // Used only if no other server will do.
   uint32_t replica_count = 0;  // Of the file that is being placed.
-  // The copies that writers wait for, with this server as source or target.
-  uint32_t copy_count = 0;        // Of that file.
-  uint32_t total_copy_count = 0;  // Of all files.
+  CopyCount copy_count;        // Of that file.
+  CopyCount total_copy_count;  // Of all files.
   uint32_t disk_count = 1;
 };
 

@@ -300,7 +300,7 @@ std::string Rebalancer::describe_obstacle() const {
                        name);
   }
   // A suspicion that is not renewed has expired by then.
-  if (term_.runtime.get_time() - start_time <= FailureDetector::kAvoidanceDuration) return {};
+  if (term_.runtime.get_time() - start_time <= kAvoidanceDuration) return {};
   return fmt::format("the rebalance cannot finish while {} is slow or a client cannot reach it",
                      name);
 }

@@ -102,11 +102,14 @@ Status Repair::reject_server(const Layout& layout, const pb::LayoutError::Reques
   const LocalTime now = term_.runtime.get_time();
   const RegisteredServer& server = servers_.get_server(server_id);
   FailureDetector& detector = servers_.get_failure_detector();
-  if (!is_full && !detector.record_report(layout, request)) return {};
+  if (!is_full) {
+    using Verdict = UnreachabilityJudge::Verdict;
+    const Verdict verdict = detector.get_unreachability_judge().record_report(layout, request);
+    if (verdict == Verdict::kStay) return {};
+    if (verdict == Verdict::kLeaveDomain) reject_domain(layout.client_id, server.domain_index);
+  }
   if (server.is_up() && !(is_full && server.report.is_full())) {
-    LocalTime& rejected_until = hints_[file.id].rejected_until[server_id];
-    rejected_until = std::max(
-        rejected_until, now + (is_full ? kFullDuration : FailureDetector::kAvoidanceDuration));
+    add_rejection(file.id, server_id, is_full ? kFullDuration : kAvoidanceDuration);
   }
   if (!plan_file(file, {.is_written = true}).blocked_server_ids.contains(server_id) || !is_full)
     return {};
@@ -125,6 +128,28 @@ Status Repair::reject_server(const Layout& layout, const pb::LayoutError::Reques
   return {};
 }
 
+bool Repair::add_rejection(FileId file_id, ServerId server_id, Duration duration) {
+  const auto [entry, is_new] = hints_[file_id].rejected_until.try_emplace(server_id);
+  entry->second = std::max(entry->second, term_.runtime.get_time() + duration);
+  return is_new;
+}
+
+void Repair::reject_domain(ClientId client_id, uint32_t domain_index) {
+  std::vector<ServerId> server_ids;
+  for (const RegisteredServer& server : servers_.get_servers()) {
+    if (server.domain_index == domain_index) server_ids.push_back(server.id);
+  }
+  for (const LayoutId layout_id : term_.state.clients.at(client_id).layout_ids) {
+    const Layout& layout = term_.state.layouts.at(layout_id);
+    if (!layout.may_write) continue;
+    for (const ServerId server_id : server_ids) {
+      if (!add_rejection(layout.file_id, server_id, kAvoidanceDuration)) continue;
+      schedule_file(layout.file_id);
+      copy_counts_.reset();
+    }
+  }
+}
+
 // A repair takes another target. A drain or rebalance of the file is postponed, so that commits do
 // not wait for one bad target after another. Each stall also extends the earlier rejections.
 void Repair::reject_stalled_target(const File& file, ServerId server_id) {
@@ -139,7 +164,7 @@ void Repair::reject_stalled_target(const File& file, ServerId server_id) {
     const ReplicaPlacement* replica = find_replica(stripe, server_id);
     return replica != nullptr && replica->state == pb::REPLICA_SYNCING;
   });
-  hints.stall_expiry = term_.runtime.get_time() + FailureDetector::kAvoidanceDuration;
+  hints.stall_expiry = term_.runtime.get_time() + kAvoidanceDuration;
   LocalTime& move_deadline = move_deadlines_[file.id];
   move_deadline = std::max(move_deadline, hints.stall_expiry);
   schedule_file(file.id);

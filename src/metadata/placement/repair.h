@@ -68,6 +68,10 @@ class Repair {
   CopyCounts& get_copy_counts();
   // Journals the plan and returns it, without its placement.
   FilePlan plan_file(const File& file, FilePlanner::Options options);
+  // Returns false if the file rejects the server already.
+  bool add_rejection(FileId file_id, ServerId server_id, Duration duration);
+  // For every file that the client writes.
+  void reject_domain(ClientId client_id, uint32_t domain_index);
   void reject_stalled_target(const File& file, ServerId server_id);
   void plan_background_file(const File& file);
   void request_stored_sizes(const File& file, const absl::btree_set<ServerId>& server_ids);

@@ -586,7 +586,8 @@ Task<> ReplicaTracker::trim_records() {
     });
     // A new epoch restarts every copy of the file, so its stripes are merged together.
     for (const auto& [file_id, stripes] : recoveries_) {
-      if (completing_file_ids_.contains(file_id) || merge_monitor.is_merge_postponed(file_id)) {
+      if (completing_file_ids_.contains(file_id) || merge_monitor.is_merge_postponed(file_id) ||
+          servers_.is_in_outage()) {
         continue;
       }
       const File& file = term_.state.files.at(file_id);

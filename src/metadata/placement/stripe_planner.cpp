@@ -132,9 +132,11 @@ void remove_replicas(const StripePlanInput& input, StripePlacement& stripe, Stri
     if (!is_retained(input, replica) || (is_in_sync(replica) && is_healthy)) continue;
     kept.replicas.push_back({replica.server_id, is_healthy ? replica.state : pb::REPLICA_RETIRED});
   }
-  plan.has_lost_writable_replica |=
-      std::ranges::count_if(kept.replicas, &ReplicaPlacement::is_writable) <
-      std::ranges::count_if(stripe.replicas, &ReplicaPlacement::is_writable);
+  if (std::ranges::count_if(kept.replicas, &ReplicaPlacement::is_writable) <
+      std::ranges::count_if(stripe.replicas, &ReplicaPlacement::is_writable)) {
+    if (!input.may_drop_writable_replicas) return;
+    plan.has_lost_writable_replica = true;
+  }
   stripe = std::move(kept);
 }
 

@@ -27,6 +27,8 @@ struct StripePlanInput {
   bool needs_source = true;
   // False postpones the replacement of kLeaving replicas, to bound the concurrent moves.
   bool may_start_move = false;
+  // False keeps surplus replicas that take writes, because their removal needs a new epoch.
+  bool may_drop_writable_replicas = true;
   // Servers that may alone hold batches. Their replicas stay until they are in sync and healthy.
   std::span<const ServerId> retained_ids;
   absl::FunctionRef<ServerAvailability(ServerId)> get_availability;

@@ -209,11 +209,12 @@ bool DataServers::is_any_server_expected_back() const {
   return std::ranges::any_of(servers_, [&](const RegisteredServer& server) {
     if (server.is_up() || term_.state.get_server(server.id).is_draining()) return false;
     return server.health == Health::kConnecting ||
-           now - server.health_change_time < term_.options.repair_delay;
+           now - server.repair_delay_start_time < term_.options.repair_delay;
   });
 }
 
 bool DataServers::is_awaiting_registrations() const {
+  if (failure_detector_.are_many_servers_returning()) return true;
   if (term_.get_age() >= failure_detector_.get_registration_timeout()) return false;
   const size_t connecting_count =
       std::ranges::count_if(servers_, [&](const RegisteredServer& server) {
@@ -251,6 +252,7 @@ pb::ServerAddress DataServers::encode_address(ServerId id) const {
   address.set_server_id(id);
   address.set_name(stored.name());
   address.set_address(stored.address());
+  address.set_domain_index(get_server(id).domain_index);
   address.set_is_up(get_server(id).health != Health::kDown);
   return address;
 }

@@ -40,6 +40,7 @@ class DataServers {
   ClusterTime record_heartbeat(ServerId id, pb::Heartbeat::Request& request);
   void handle_closed_channel(const rpc::Channel& channel);
   FailureDetector& get_failure_detector() { return failure_detector_; }
+  [[nodiscard]] bool is_in_outage() const { return failure_detector_.is_in_outage(); }
 
   [[nodiscard]] const RegisteredServer& get_server(ServerId id) const { return servers_[id - 1]; }
   [[nodiscard]] const std::deque<RegisteredServer>& get_servers() const { return servers_; }
@@ -51,7 +52,8 @@ class DataServers {
   [[nodiscard]] std::vector<Candidate> get_candidates() const;
   // True if a server is connecting, or has been down for less than repair_delay.
   [[nodiscard]] bool is_any_server_expected_back() const;
-  // True early in a term, while a new placement would omit servers that are about to register.
+  // True early in a term or after an outage, while a new placement would omit servers that are
+  // about to register.
   [[nodiscard]] bool is_awaiting_registrations() const;
 
   [[nodiscard]] pb::ServerList encode_members() const;

@@ -1,8 +1,11 @@
 #include "metadata/servers/failure_detector.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+
+#include "metadata/servers/failure_domains.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -11,6 +14,8 @@ constexpr Duration kCheckInterval = 50ms;
 constexpr int kChecksPerExpiryPass = 10;
 // A server whose connection has closed is down unless it registers again within this time.
 constexpr Duration kReconnectTimeout = 300ms;
+// Heartbeats are 250 ms apart.
+constexpr Duration kMissedHeartbeatSilence = 290ms;
 // A data server needs up to two seconds to notice that the previous term's server is silent.
 constexpr Duration kMinRegistrationTimeout = 4s;
 // Once this many are up for each server that has not registered, those get only failure_timeout.
@@ -21,32 +26,48 @@ constexpr int kCongestionTimeoutFactor = 10;
 // the metadata server, where lost packets delay a few random connections by seconds.
 constexpr size_t kLateServerCount = 3;
 constexpr int kTimeoutPerObservedDelay = 2;
+constexpr Duration kHeartbeatGapMemory = 8s;
+// A server with this many late heartbeats in a series pauses repeatedly, and counts as slow.
+constexpr size_t kMinStutterGapCount = 3;
 // Leaving a server costs copies, which slow others down. See journal/send-window.md.
 constexpr size_t kServersPerSlowServer = 64;
-// A server that is cut off from its clients serves neither writes nor reads.
-constexpr Duration kMinIdleDuration = 1s;
-// A client that cannot reach more servers than this is cut off itself. Reports of more servers
-// than this also make a missed PING insufficient.
-constexpr size_t kMaxUnreachableCount = 2;
-// After failures for this long, a file up to this size leaves every server that its only client
-// reports. The alternative is the loss of that client's writes, and no other writer is delayed.
-constexpr Duration kLastResortDelay = 30s;
-constexpr uint64_t kMaxLastResortFileSize = kGiB;
-// A client that still cannot reach a server repeats its report about every five seconds.
-constexpr Duration kReportMemory = 8s;
-// A server that most writers reach is left only if one of the others has reported it for this long.
-constexpr Duration kMinorityFailureDuration = 8s;
+// Fewer absent servers may have failed independently, even in a small cluster.
+constexpr size_t kMinOutageServerCount = 3;
+// After this many repair delays without a return, the remaining servers replace an absent majority.
+constexpr int kRepairDelaysPerOutage = 10;
+// A client's report follows this long after the first call that failed.
+constexpr Duration kReportEvidenceDuration = 5s;
+
+OutageTracker make_outage_tracker(const MetadataServerOptions& options, Duration majority_timeout) {
+  return OutageTracker({.min_return_interval = options.failure_timeout,
+                        .max_return_interval = options.repair_delay,
+                        .majority = majority_timeout});
+}
+
+bool is_majority(size_t absent_count, size_t present_count) {
+  return absent_count >= kMinOutageServerCount && absent_count > present_count;
+}
 
 }  // namespace
 
 FailureDetector::FailureDetector(Term& term, std::deque<RegisteredServer>& servers,
                                  std::function<void()> on_change)
-    : term_(term), servers_(servers), on_change_(std::move(on_change)) {
+    : term_(term),
+      servers_(servers),
+      on_change_(std::move(on_change)),
+      cluster_outage_(
+          make_outage_tracker(term.options, kRepairDelaysPerOutage * term.options.repair_delay)),
+      unreachability_judge_(term, servers) {
   scope_.spawn(check_periodically());
 }
 
 Duration FailureDetector::get_registration_timeout() const {
   return std::max(kMinRegistrationTimeout, 2 * term_.options.failure_timeout);
+}
+
+bool FailureDetector::are_many_servers_returning() const {
+  return cluster_outage_.is_returning() &&
+         indicates_congestion(servers_, std::bind_front(&FailureDetector::is_absent, this));
 }
 
 void FailureDetector::record_registration(RegisteredServer& server, bool is_new_incarnation) {
@@ -67,8 +88,7 @@ void FailureDetector::record_heartbeat(RegisteredServer& server,
     const Duration stall = std::clamp<Duration>(Duration(request.disk_stall_ns()), 0s, 24h);
     const Duration gap = now - std::exchange(server.last_heartbeat_time, now);
     if (server.is_up() && kTimeoutPerObservedDelay * gap > term_.options.failure_timeout) {
-      HeartbeatGap& longest = heartbeat_gaps_[server.id];
-      if (gap > longest.duration) longest = {now, gap};
+      record_heartbeat_gap(server, gap);
     }
     server.last_progress_time = std::max(server.last_progress_time, now - stall);
     if (server.health == Health::kConnecting || !is_disk_stalled(request)) {
@@ -99,17 +119,28 @@ void FailureDetector::set_health(RegisteredServer& server, Health health, std::s
   if (health == Health::kDown) spdlog::warn("data server {} is down: {}", name, reason);
   if (server.health == Health::kDown) spdlog::info("data server {} is up again", name);
   if (server.is_up()) server.has_empty_disk = false;
+  server.is_rejoining = health == Health::kUp && server.domain_index < domain_outages_.size() &&
+                        domain_outages_[server.domain_index].is_in_outage();
   server.health = health;
-  server.health_change_time = term_.runtime.get_time();
+  server.health_change_time = server.repair_delay_start_time = term_.runtime.get_time();
   server.down_reason = std::move(reason);
   on_change_();
 }
 
-bool FailureDetector::indicates_congestion(size_t count) const {
-  return count > std::max<size_t>(1, std::ranges::count_if(servers_, &RegisteredServer::is_up) / 4);
+bool FailureDetector::is_absent(const RegisteredServer& server) const {
+  const bool is_joining = server.health == Health::kConnecting && server.has_empty_disk;
+  return (!server.is_up() || is_heartbeat_late(server)) && !is_joining &&
+         !term_.state.get_server(server.id).is_draining();
+}
+
+bool FailureDetector::is_heartbeat_late(const RegisteredServer& server) const {
+  return server.is_up() &&
+         term_.runtime.get_time() - server.last_heartbeat_time > term_.options.failure_timeout / 2;
 }
 
 Task<> FailureDetector::check_periodically() {
+  co_await sleep_for(term_.runtime, 0s);  // The owner fills servers_ after this constructor.
+  track_outages();
   for (uint64_t check_count = 1;; ++check_count) {
     const LocalTime due_time = term_.runtime.get_time() + kCheckInterval;
     co_await sleep_for(term_.runtime, kCheckInterval);
@@ -121,10 +152,52 @@ Task<> FailureDetector::check_periodically() {
       server.last_heartbeat_time = std::min(now, server.last_heartbeat_time + lateness);
       server.last_progress_time = std::min(now, server.last_progress_time + lateness);
     }
+    track_outages();
     shorten_registration_deadlines();
     detect_failures();
-    if (check_count % kChecksPerExpiryPass == 0) remove_expired_reports();
+    if (check_count % kChecksPerExpiryPass == 0) {
+      remove_expired_gaps();
+      unreachability_judge_.remove_expired_reports();
+    }
   }
+}
+
+void FailureDetector::track_outages() {
+  struct Counts {
+    size_t absent = 0;
+    size_t present = 0;
+  };
+  const LocalTime now = term_.runtime.get_time();
+  Counts total;
+  std::vector<Counts> domains(domain_outages_.size());
+  for (const RegisteredServer& server : servers_) {
+    if (server.domain_index >= domains.size()) domains.resize(server.domain_index + 1);
+    if (term_.state.get_server(server.id).is_draining()) continue;
+    const auto count = is_absent(server) ? &Counts::absent : &Counts::present;
+    ++(total.*count);
+    ++(domains[server.domain_index].*count);
+  }
+  domain_outages_.resize(domains.size(), make_outage_tracker(term_.options, Duration::max()));
+  for (size_t index = 0; index < domains.size(); ++index) {
+    const auto [absent_count, present_count] = domains[index];
+    domain_outages_[index].update_counts(now, absent_count,
+                                         is_majority(absent_count, present_count));
+  }
+  const bool was_in_outage = is_in_outage();
+  const size_t failure_count =
+      count_independent_failures(servers_, std::bind_front(&FailureDetector::is_absent, this));
+  cluster_outage_.update_counts(now, total.absent, is_majority(failure_count, total.present));
+
+  bool has_changed = was_in_outage && !is_in_outage();
+  for (RegisteredServer& server : servers_) {
+    if (!domain_outages_[server.domain_index].is_returning()) {
+      has_changed |= std::exchange(server.is_rejoining, false);
+    }
+    if (!is_absent(server)) continue;
+    server.ignores_reports_until = now + kReportEvidenceDuration;
+    if (is_in_outage()) server.repair_delay_start_time = now;
+  }
+  if (has_changed) on_change_();
 }
 
 // Running servers notice a takeover within about a second of each other.
@@ -141,11 +214,31 @@ void FailureDetector::shorten_registration_deadlines() {
   }
 }
 
+void FailureDetector::record_heartbeat_gap(RegisteredServer& server, Duration gap) {
+  const LocalTime now = term_.runtime.get_time();
+  HeartbeatGaps& gaps = heartbeat_gaps_[server.id];
+  if (gap > gaps.longest_duration || now - gaps.longest_end_time > kHeartbeatGapMemory) {
+    gaps.longest_end_time = now;
+    gaps.longest_duration = gap;
+  }
+  gaps.last_end_time = now;
+  if (++gaps.count >= kMinStutterGapCount && heartbeat_gaps_.size() < kLateServerCount &&
+      may_become_slow(server)) {
+    mark_slow(server, "it pauses repeatedly, and is far slower than the others");
+  }
+}
+
+void FailureDetector::remove_expired_gaps() {
+  const LocalTime min_time = term_.runtime.get_time() - kHeartbeatGapMemory;
+  std::erase_if(heartbeat_gaps_,
+                [&](const auto& entry) { return entry.second.last_end_time < min_time; });
+}
+
 Duration FailureDetector::get_observed_heartbeat_delay() const {
   if (heartbeat_gaps_.size() < kLateServerCount) return 0s;
   std::vector<Duration> durations;
   durations.reserve(heartbeat_gaps_.size());
-  for (const auto& [server_id, gap] : heartbeat_gaps_) durations.push_back(gap.duration);
+  for (const auto& [server_id, gaps] : heartbeat_gaps_) durations.push_back(gaps.longest_duration);
   std::ranges::sort(durations, std::greater());
   return durations[kLateServerCount - 1];
 }
@@ -155,145 +248,89 @@ void FailureDetector::detect_failures() {
   // Stalled disks do not explain a silent server, so each symptom is counted by itself.
   const auto get_timeout = [&](LocalTime RegisteredServer::* last_time) {
     const Duration timeout = term_.options.failure_timeout;
-    const size_t late_count = std::ranges::count_if(servers_, [&](const RegisteredServer& server) {
+    const auto is_late = [&](const RegisteredServer& server) {
       return server.is_up() && now - server.*last_time > timeout / 2;
-    });
+    };
     const Duration max_timeout = timeout * kCongestionTimeoutFactor;
-    if (indicates_congestion(late_count)) return max_timeout;
+    if (indicates_congestion(servers_, is_late)) return max_timeout;
     return std::clamp(kTimeoutPerObservedDelay * get_observed_heartbeat_delay(), timeout,
                       max_timeout);
   };
   const Duration heartbeat_timeout = get_timeout(&RegisteredServer::last_heartbeat_time);
   const Duration progress_timeout = get_timeout(&RegisteredServer::last_progress_time);
 
-  for (RegisteredServer& server : servers_) {
+  std::map<ServerId, const char*> reasons;
+  for (const RegisteredServer& server : servers_) {
     const Duration silence = now - server.last_heartbeat_time;
     if (server.health == Health::kConnecting && now >= server.connect_deadline) {
-      set_health(server, Health::kDown,
-                 server.is_connected() ? "it is starting" : "it is not connected");
+      reasons[server.id] = server.is_connected() ? "it is starting" : "it is not connected";
     } else if (server.is_up() && (silence > heartbeat_timeout ||
                                   now - server.last_progress_time > progress_timeout)) {
       const bool is_silent = silence > heartbeat_timeout / 2;
-      set_health(server, Health::kDown,
-                 is_silent ? "it sends no heartbeats" : "its disk operations do not complete");
+      reasons[server.id] =
+          is_silent ? "it sends no heartbeats" : "its disk operations do not complete";
     }
   }
+  if (!reasons.empty() && are_more_servers_failing(reasons) &&
+      now < last_verdict_time_ + term_.options.failure_timeout) {
+    return;
+  }
+  last_verdict_time_ = now;
+  for (const auto& [id, reason] : reasons) set_health(servers_[id - 1], Health::kDown, reason);
+}
+
+bool FailureDetector::are_more_servers_failing(
+    const std::map<ServerId, const char*>& failures) const {
+  const LocalTime now = term_.runtime.get_time();
+  absl::flat_hash_set<uint32_t> domain_indexes;
+  for (const auto& [id, reason] : failures) domain_indexes.insert(servers_[id - 1].domain_index);
+  return std::ranges::any_of(servers_, [&](const RegisteredServer& server) {
+    if (failures.contains(server.id)) return false;
+    if (server.health == Health::kConnecting) return !server.is_connected();
+    return server.is_up() && domain_indexes.contains(server.domain_index) &&
+           now - server.last_heartbeat_time > kMissedHeartbeatSilence;
+  });
 }
 
 void FailureDetector::detect_slowness(RegisteredServer& server) {
   const LocalTime now = term_.runtime.get_time();
   if (now < server.slow_until) return;
+  // The other servers of its domain may share the cause.
   std::vector<const WriteActivity*> others;
-  size_t slow_count = 0;
   for (const RegisteredServer& other : servers_) {
-    if (now < other.slow_until) ++slow_count;
-    if (other.is_up() && &other != &server) others.push_back(&other.activity);
-  }
-  if (slow_count >= std::max<size_t>(1, servers_.size() / kServersPerSlowServer)) return;
-  const WriteActivity& activity = server.activity;
-  const bool has_slow_disk = activity.is_saturated() && activity.is_far_slower_than(others);
-  if (!has_slow_disk &&
-      !(activity.is_link_saturated() && activity.is_link_far_slower_than(others))) {
-    return;
-  }
-  spdlog::warn(
-      "data server {} is far slower than the others, in its {}; written files move away from it",
-      term_.state.get_server(server.id).name(), has_slow_disk ? "disk" : "network link");
-  server.slow_until = now + kAvoidanceDuration;
-  on_change_();
-}
-
-bool FailureDetector::record_report(const Layout& layout, const pb::LayoutError::Request& request) {
-  const bool is_last_resort = !request.is_suspicion() && is_last_resort_due(layout);
-  return judge_report(layout, request) || is_last_resort;
-}
-
-bool FailureDetector::is_last_resort_due(const Layout& layout) {
-  const LocalTime now = term_.runtime.get_time();
-  ReportSeries& series =
-      layout_failures_.try_emplace(layout.id, ReportSeries{.first_time = now}).first->second;
-  series.last_time = now;
-  const File& file = term_.state.files.at(layout.file_id);
-  return layout.may_write && now - series.first_time >= kLastResortDelay &&
-         file.size <= kMaxLastResortFileSize &&
-         std::ranges::all_of(file.writer_ids, [&](LayoutId id) {
-           return term_.state.layouts.at(id).client_id == layout.client_id;
-         });
-}
-
-bool FailureDetector::judge_report(const Layout& layout, const pb::LayoutError::Request& request) {
-  const LocalTime now = term_.runtime.get_time();
-  if (request.is_client_isolated()) {
-    if (isolation_times_.insert_or_assign(layout.client_id, now).second) {
-      spdlog::warn(
-          "client {} ({:?}) cannot reach most data servers; its reports move no shared file",
-          layout.client_id, term_.state.clients.at(layout.client_id).identity.name());
+    if (other.is_up() && other.domain_index != server.domain_index) {
+      others.push_back(&other.activity);
     }
-    return false;
   }
-  RegisteredServer& server = servers_[request.server_id() - 1];
-  report_times_[server.id] = now;
-  const bool is_idle = server.activity.get_idle_duration() >= kMinIdleDuration;
-  const bool is_cut_off = is_idle && report_times_.size() <= kMaxUnreachableCount;
-  const bool has_failed = !request.is_suspicion() && confirm_failure(server, layout, is_idle);
-  return (is_cut_off || has_failed) && server.is_up() && accept_report(layout.client_id, server);
+  const WriteActivity& activity = server.activity;
+  if (activity.is_saturated() && activity.is_far_slower_than(others)) {
+    if (may_become_slow(server)) mark_slow(server, "its disk is far slower than the others");
+  } else if (activity.is_link_saturated() && activity.is_link_far_slower_than(others)) {
+    for (RegisteredServer& sibling : servers_) {
+      if (sibling.domain_index == server.domain_index && sibling.is_up() &&
+          sibling.activity.is_link_congested() &&
+          sibling.activity.is_link_far_slower_than(others) && may_become_slow(sibling)) {
+        mark_slow(sibling, "its network link is far slower than the others");
+      }
+    }
+  }
 }
 
-bool FailureDetector::confirm_failure(const RegisteredServer& server, const Layout& layout,
-                                      bool is_idle) {
+bool FailureDetector::may_become_slow(const RegisteredServer& server) const {
   const LocalTime now = term_.runtime.get_time();
-  auto& failures = failures_[{layout.file_id, server.id}];
-  ReportSeries& series =
-      failures.try_emplace(layout.id, ReportSeries{.first_time = now}).first->second;
-  series.last_time = now;
-  const bool is_congested =
-      report_times_.size() > kMaxUnreachableCount && indicates_congestion(report_times_.size());
-  if (is_congested && !is_idle) return false;
-  if (2 * failures.size() >= term_.state.files.at(layout.file_id).writer_ids.size()) return true;
-  if (now - series.first_time < kMinorityFailureDuration) return false;
-  // A client whose own link is congested reports many servers, and leaving all would add to it.
-  if (server.id == minority_server_id_) return true;
-  if (minority_server_id_ != 0 && now - minority_time_ < kMinorityFailureDuration) return false;
-  minority_server_id_ = server.id;
-  minority_time_ = now;
-  return true;
+  const size_t slow_count = count_independent_failures(
+      servers_,
+      [&](const RegisteredServer& other) { return &other == &server || now < other.slow_until; });
+  return now >= server.slow_until &&
+         slow_count <= std::max<size_t>(1, servers_.size() / kServersPerSlowServer);
 }
 
-bool FailureDetector::accept_report(ClientId client_id, RegisteredServer& server) {
-  auto& accepted_times = accepted_reports_[client_id];
-  if (accepted_times.contains(server.id)) return true;
-  if (accepted_times.size() >= kMaxUnreachableCount) return false;
-  const LocalTime now = term_.runtime.get_time();
-  accepted_times[server.id] = now;
-  if (now < server.suspected_until) return true;
-  spdlog::warn("client {} cannot reach data server {}", client_id,
-               term_.state.get_server(server.id).name());
-  const size_t suspected_count = std::ranges::count_if(
-      servers_, [&](const RegisteredServer& other) { return now < other.suspected_until; });
-  if (!indicates_congestion(suspected_count + 1)) server.suspected_until = now + kAvoidanceDuration;
-  return true;
-}
-
-void FailureDetector::remove_expired_reports() {
-  const LocalTime now = term_.runtime.get_time();
-  const auto has_expired = [&](const auto& entry) { return now - entry.second > kReportMemory; };
-  const auto is_empty = [](const auto& entry) { return entry.second.empty(); };
-  std::erase_if(heartbeat_gaps_,
-                [&](const auto& entry) { return now - entry.second.end_time > kReportMemory; });
-  std::erase_if(report_times_, has_expired);
-  std::erase_if(isolation_times_, has_expired);
-  for (auto& [key, failures] : failures_) {
-    std::erase_if(failures,
-                  [&](const auto& entry) { return now - entry.second.last_time > kReportMemory; });
-  }
-  std::erase_if(failures_, is_empty);
-  std::erase_if(layout_failures_,
-                [&](const auto& entry) { return now - entry.second.last_time > kReportMemory; });
-  for (auto& [client_id, accepted_times] : accepted_reports_) {
-    std::erase_if(accepted_times,
-                  [&](const auto& entry) { return now - entry.second >= kAvoidanceDuration; });
-  }
-  std::erase_if(accepted_reports_, is_empty);
+void FailureDetector::mark_slow(RegisteredServer& server, std::string_view reason) {
+  spdlog::warn("written files leave data server {}: {}", term_.state.get_server(server.id).name(),
+               reason);
+  server.slow_until = term_.runtime.get_time() + kAvoidanceDuration;
+  server.slow_reason = reason;
+  on_change_();
 }
 
 }  // namespace leasefs::metadata

@@ -1,36 +1,42 @@
-// Decides which data servers are down, slow or unreachable. docs/protocol.md has the state table.
+// Decides which data servers are down or slow, and follows the outages of the cluster and of its
+// failure domains. docs/protocol.md has the state table.
 #pragma once
 
 #include <deque>
 #include <functional>
 #include <map>
 
+#include "metadata/servers/outage_tracker.h"
 #include "metadata/servers/registered_server.h"
+#include "metadata/servers/unreachability_judge.h"
 #include "metadata/term.h"
-#include "protocol/layout.pb.h"
 
 namespace leasefs::metadata {
 
-// Marking a server as failed starts replica copies, which add to the load. So a timeout or report
-// that affects many servers at once is treated as congestion, and stricter thresholds apply.
+// Marking a server as failed starts replica copies, which add to the load. So a timeout that
+// affects many servers in several failure domains is treated as congestion, and is extended.
+// Servers that fail together are marked in one step, and a domain rejoins in one, for one epoch per
+// file.
 class FailureDetector {
  public:
-  // A slow or unreachable server is tried again after this time.
-  static constexpr Duration kAvoidanceDuration = 60s;
-
-  // `on_change` is invoked after a server's health has changed, or it has become slow.
+  // `on_change` is invoked after a server's health has changed, it has become slow or has rejoined,
+  // or an outage has ended.
   FailureDetector(Term& term, std::deque<RegisteredServer>& servers,
                   std::function<void()> on_change);
 
   // How long a server has to register with a new term.
   [[nodiscard]] Duration get_registration_timeout() const;
+  // True from the absence of most servers until their return has ended; a term starts that way.
+  // Absent servers are awaited meanwhile, and not replaced.
+  [[nodiscard]] bool is_in_outage() const { return cluster_outage_.is_in_outage(); }
+  // True while servers return from an outage, and over a quarter of them are still absent.
+  [[nodiscard]] bool are_many_servers_returning() const;
 
   void record_registration(RegisteredServer& server, bool is_new_incarnation);
   void record_heartbeat(RegisteredServer& server, const pb::Heartbeat::Request& request);
   void record_closed_channel(RegisteredServer& server);
   void record_removal(RegisteredServer& server);
-  // For a LAYOUTERROR without is_full. Returns true if the layout's file should leave the server.
-  bool record_report(const Layout& layout, const pb::LayoutError::Request& request);
+  UnreachabilityJudge& get_unreachability_judge() { return unreachability_judge_; }
 
   // True if the disk has stalled for long enough to keep its server from coming up again.
   [[nodiscard]] bool is_disk_stalled(const pb::Heartbeat::Request& heartbeat) const;
@@ -38,45 +44,42 @@ class FailureDetector {
   void forget_slow_disks();
 
  private:
-  struct ReportSeries {
-    LocalTime first_time;
-    LocalTime last_time;
-  };
-
-  struct HeartbeatGap {
-    LocalTime end_time;
-    Duration duration;
+  // The recent heartbeats of one server that were late.
+  struct HeartbeatGaps {
+    LocalTime longest_end_time;
+    Duration longest_duration{};
+    LocalTime last_end_time;
+    size_t count = 0;
   };
 
   void set_health(RegisteredServer& server, Health health, std::string reason = {});
-  // True if `count` servers that fail in the same way are too many for independent failures.
-  [[nodiscard]] bool indicates_congestion(size_t count) const;
+  // True if the server is not up or its heartbeat is late, unless it is new or draining.
+  [[nodiscard]] bool is_absent(const RegisteredServer& server) const;
+  [[nodiscard]] bool is_heartbeat_late(const RegisteredServer& server) const;
   Task<> check_periodically();
+  void track_outages();
   void shorten_registration_deadlines();
+  void record_heartbeat_gap(RegisteredServer& server, Duration gap);
+  void remove_expired_gaps();
   [[nodiscard]] Duration get_observed_heartbeat_delay() const;
   void detect_failures();
+  // True if a server besides `failures` has lost its connection, or shares a domain with one of
+  // them and has missed a heartbeat. The verdict then waits for it, for up to failure_timeout.
+  [[nodiscard]] bool are_more_servers_failing(
+      const std::map<ServerId, const char*>& failures) const;
   void detect_slowness(RegisteredServer& server);
-  bool judge_report(const Layout& layout, const pb::LayoutError::Request& request);
-  // Counts a failure report. Returns true if the file should move whatever the reports' number.
-  bool is_last_resort_due(const Layout& layout);
-  bool confirm_failure(const RegisteredServer& server, const Layout& layout, bool is_idle);
-  // Counts a report by `client_id` that `server` is unreachable, and marks the server as suspected.
-  // Returns false if the client has reached its limit of recently reported servers.
-  bool accept_report(ClientId client_id, RegisteredServer& server);
-  void remove_expired_reports();
+  // False if too many servers are slow already.
+  [[nodiscard]] bool may_become_slow(const RegisteredServer& server) const;
+  void mark_slow(RegisteredServer& server, std::string_view reason);
 
   Term& term_;
   std::deque<RegisteredServer>& servers_;
   std::function<void()> on_change_;
-  std::map<ServerId, HeartbeatGap> heartbeat_gaps_;  // The longest recent one of each server.
-  std::map<ServerId, LocalTime> report_times_;       // The latest about each server.
-  std::map<ClientId, LocalTime> isolation_times_;    // The latest of each client.
-  std::map<std::pair<FileId, ServerId>, std::map<LayoutId, ReportSeries>> failures_;
-  std::map<LayoutId, ReportSeries> layout_failures_;  // About any server.
-  std::map<ClientId, std::map<ServerId, LocalTime>> accepted_reports_;
-  // The last server that a file left although only a minority of its writers had reported it.
-  ServerId minority_server_id_ = 0;
-  LocalTime minority_time_;
+  std::map<ServerId, HeartbeatGaps> heartbeat_gaps_;
+  LocalTime last_verdict_time_;  // The last check that has postponed no failure.
+  OutageTracker cluster_outage_;
+  std::vector<OutageTracker> domain_outages_;  // By domain index.
+  UnreachabilityJudge unreachability_judge_;
   TaskScope scope_;
 };
 

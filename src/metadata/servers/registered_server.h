@@ -11,6 +11,9 @@
 
 namespace leasefs::metadata {
 
+// A slow or unreachable server is tried again after this time.
+constexpr Duration kAvoidanceDuration = 60s;
+
 enum class Health : uint8_t {
   kConnecting,  // Neither relied on nor replaced: it has a moment to register and become ready.
   kUp,
@@ -28,11 +31,17 @@ struct RegisteredServer {
   LocalTime last_heartbeat_time;  // Of a server that is ready.
   LocalTime last_progress_time;   // The last heartbeat, less its disk stall.
   LocalTime suspected_until;      // A client could not reach it.
-  LocalTime slow_until;           // Its disk was far slower than the others.
+  LocalTime slow_until;           // It was far slower than the others.
   LocalTime last_copy_time;       // The last heartbeat that showed progress of its copies.
   bool has_empty_disk = false;    // It started without data, and has not been absent since.
+  // While kDown: health_change_time, or the end of a later outage of the cluster.
+  LocalTime repair_delay_start_time;
+  LocalTime ignores_reports_until;  // Its own absence explains the clients' failures.
+  // It has returned from an outage of its domain, and the others are expected soon.
+  bool is_rejoining = false;
   WriteActivity activity;
   std::string down_reason;
+  std::string slow_reason;
   ClusterTime serve_until = 0;    // The latest that any term has granted.
   pb::Heartbeat::Request report;  // The last heartbeat, without its lists.
 

@@ -198,8 +198,10 @@ void UpdateStream::start_listing(ServerId server_id) {
   stream.last_listed_id = 0;
   stream.deferred_file_ids.clear();
   const uint64_t max_stripe_count = term_.runtime.get_size_limit(kListedWrittenStripes);
-  const uint64_t max_cost =
-      servers_.get_server(server_id).has_empty_disk ? kMaxEmptyDiskResyncCost : kMaxResyncCost;
+  // During an outage, a replica would sync without the peers that are about to return, and would
+  // need a merge with each of them.
+  uint64_t max_cost = servers_.is_in_outage() ? 0 : kMaxResyncCost;
+  if (servers_.get_server(server_id).has_empty_disk) max_cost = kMaxEmptyDiskResyncCost;
   uint64_t stripe_count = 0;
   uint64_t cost = 0;
   for (const FileId file_id : term_.state.list_written_files(server_id)) {
@@ -296,7 +298,7 @@ void UpdateStream::set_may_lack_batches(ServerId server_id, bool may_lack_batche
 Task<> UpdateStream::run_deferred_resyncs() {
   while (true) {
     co_await sleep_for(term_.runtime, kDeferredResyncInterval);
-    for (ServerId id = 1; id <= streams_.size(); ++id) {
+    for (ServerId id = 1; id <= streams_.size() && !servers_.is_in_outage(); ++id) {
       if (!term_.state.get_server(id).may_lack_batches() || !servers_.get_server(id).is_up() ||
           streams_[id - 1].listing != Listing::kNone) {
         continue;

@@ -21,6 +21,8 @@ class WriteActivity {
   // Latency is not compared, because clients queue at the slowest server even if it is only
   // slightly slower.
   [[nodiscard]] bool is_far_slower_than(std::span<const WriteActivity* const> others) const;
+  // True if clients wait for the server's link.
+  [[nodiscard]] bool is_link_congested() const { return congested_time_ == update_time_; }
   // True if clients have been waiting for the server's link for two seconds.
   [[nodiscard]] bool is_link_saturated() const;
   // True if most of the `others` take part in the writes, receive them with much less delay, and

@@ -6,9 +6,10 @@ namespace {
 constexpr const char* kPath = "/file";
 constexpr size_t kWriteSize = 256 * kKiB;
 
-ClusterOptions make_options(size_t server_count) {
-  ClusterOptions options{.data_server_count = server_count};
-  options.metadata.stripe_unit = 64 * kKiB;
+ClusterOptions make_options(const CheckpointShape& shape) {
+  ClusterOptions options{.data_server_count = shape.server_count,
+                         .failure_domain_count = shape.failure_domain_count};
+  options.metadata.stripe_unit = shape.stripe_unit;
   options.session.write_buffer_bytes = 8 * kMiB;
   return options;
 }
@@ -16,7 +17,7 @@ ClusterOptions make_options(size_t server_count) {
 }  // namespace
 
 CheckpointFixture::CheckpointFixture(CheckpointShape shape)
-    : cluster(simulator, make_options(shape.server_count)), shape_(shape) {}
+    : cluster(simulator, make_options(shape)), shape_(shape) {}
 
 void CheckpointFixture::SetUp() {
   for (size_t index = 0; index < shape_.server_count; ++index) set_slowdown(index, 1);
@@ -66,9 +67,9 @@ Duration CheckpointFixture::run_checkpoint() {
   return stall;
 }
 
-uint64_t CheckpointFixture::get_epoch() {
+uint64_t CheckpointFixture::get_epoch(const std::string& path) {
   pb::DescribeLayout::Request request;
-  *request.mutable_location() = client::make_location(kPath);
+  *request.mutable_location() = client::make_location(path);
   return simulator.run_task(cluster.call_as_operator<pb::DescribeLayout>(request))
       ->placement()
       .epoch();

@@ -10,6 +10,8 @@ struct CheckpointShape {
   size_t writer_count = 0;
   uint64_t disk_bytes_per_second = 0;
   uint64_t file_size = 0;
+  size_t failure_domain_count = 0;
+  uint32_t stripe_unit = 64 * kKiB;
 
   // With two mirrors, as limited by healthy disks.
   [[nodiscard]] constexpr Duration get_healthy_stall() const {
@@ -28,8 +30,8 @@ class CheckpointFixture : public testing::Test {
   Duration write_file(const std::string& path, uint64_t size);
   // Writes the file of the shape and returns the stall.
   Duration run_checkpoint();
-  // Of that file.
-  uint64_t get_epoch();
+  // By default of that file.
+  uint64_t get_epoch(const std::string& path = "/file");
 
   Simulator simulator{1};
   Cluster cluster;
