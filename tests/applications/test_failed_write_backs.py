@@ -15,10 +15,6 @@ PAGE_COUNT = 256
 RECORD_METRIC = "leasefs_metadata_journal_records_total"
 
 
-class RecordCountExceeded(Exception):
-    """The unlock has journaled at least one record for every two pages."""
-
-
 def write_until_full(descriptor: int, write_size: int) -> None:
     with expect_error(errno.ENOSPC):
         while True:
@@ -36,8 +32,6 @@ def fill_cluster(directory: Path, request: pytest.FixtureRequest) -> None:
 
 
 @needs_shared_mappings
-@pytest.mark.xfail(strict=True, raises=RecordCountExceeded,
-                   reason="an invalidation writes back each dirty page separately")
 @pytest.mark.parametrize("is_full", [False, True])
 def test_unlock_needs_no_journal_record_for_each_page(
         start_cluster, request: pytest.FixtureRequest, is_full: bool) -> None:
@@ -55,5 +49,4 @@ def test_unlock_needs_no_journal_record_for_each_page(
         result = execute_line(writer, "fcntl.lockf(descriptor, fcntl.LOCK_UN)")
         record_count = fetch_metrics(cluster, "mds0")[RECORD_METRIC] - initial_count
     assert result == ("EIO" if is_full else "ok")
-    if record_count >= PAGE_COUNT // 2:
-        raise RecordCountExceeded(f"{record_count} records for {PAGE_COUNT} pages")
+    assert record_count < PAGE_COUNT // 2

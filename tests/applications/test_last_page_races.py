@@ -15,7 +15,7 @@ from applications.machines import Machines
 from applications.marks import needs_shared_mappings
 from applications.system_calls import open_descriptor
 from applications.test_mapped_stores import grow_file, map_and_append, store_or_fail
-from applications.test_open_waits_and_races import expect_failure, run_concurrently
+from applications.test_open_waits_and_races import run_concurrently
 from support.build import BINARY
 from support.cluster import Cluster
 from support.delay import delay_traffic
@@ -143,7 +143,6 @@ def test_store_during_a_slow_extension_is_saved_or_reported(
 
 
 @needs_root
-@expect_failure("no reply has the size that a local extension has replaced", strict=False)
 @pytest.mark.parametrize("call", ["synchronous", "fallocate"])
 def test_store_during_extensions_by_two_machines_is_saved_or_reported(
         delayed_roots: list[Path], call: str) -> None:

@@ -9,7 +9,7 @@ import os
 import struct
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -19,6 +19,7 @@ from applications.marks import needs_shared_mappings
 from applications.scenarios.mappings import expect_lost_stores
 from applications.system_calls import expect_error, open_descriptor
 from support.cluster import Cluster
+from support.processes import pause_process
 
 pytestmark = needs_shared_mappings
 
@@ -90,7 +91,7 @@ def map_and_extend(paths: list[Path]) -> Iterator[tuple[int, mmap.mmap]]:
     yield descriptor, mapping
 
 
-@pytest.mark.parametrize("call", ["read", "chmod"])
+@pytest.mark.parametrize("call", ["read", "chmod", "none"])
 def test_store_past_the_former_size_is_saved(paths: list[Path], call: str) -> None:
     with map_and_extend(paths) as (descriptor, mapping):
         if call == "read":
@@ -104,23 +105,55 @@ def test_store_past_the_former_size_is_saved(paths: list[Path], call: str) -> No
     assert paths[1].read_bytes() == b"a" * 100 + bytes(50) + b"stored" + bytes(44)
 
 
-def test_store_past_the_cached_size_is_reported(paths: list[Path]) -> None:
-    with map_and_extend(paths) as (descriptor, mapping):
+def test_store_past_the_cached_size_is_reported_after_a_lost_lease(
+        start_cluster: Callable[..., Cluster]) -> None:
+    """The paused mount cannot write its last page back before the extension."""
+    cluster = start_cluster(lease="3s")
+    mount, other_path = cluster.mount(), cluster.mount().path / "file"
+    other_path.write_bytes(b"a" * 100)
+    descriptor = os.open(mount.path / "file", os.O_RDWR)
+    mapping = mmap.mmap(descriptor, 0)
+    assert mapping[:1] == b"a"
+    with pause_process(mount.process.pid):
+        os.truncate(other_path, 200)
         store_past_length(mapping, 150, b"stored")
-        expect_lost_stores(descriptor, mapping)
-    assert os.getxattr(paths[1], "user.leasefs.incomplete") == b"100-200"
+    expect_lost_stores(descriptor, mapping)
+    with open_descriptor(other_path) as reader:
+        assert os.pread(reader, 100, 0) == b"a" * 100
+        with expect_error(errno.EIO):
+            os.pread(reader, 6, 150)
 
 
-def test_earlier_local_extension_hides_no_lost_store(paths: list[Path]) -> None:
+@pytest.mark.parametrize("is_committed", [False, True])
+@pytest.mark.parametrize("is_stored_first", [False, True])
+def test_stores_below_a_write_of_another_machine_are_saved(
+        paths: list[Path], is_stored_first: bool, is_committed: bool) -> None:
+    length = 700_001
+    with open_descriptor(paths[0]) as descriptor, open_descriptor(paths[1]) as writer:
+        def extend_file() -> None:
+            os.pwritev(writer, [b"end"], 5_000_000, os.RWF_DSYNC if is_committed else 0)
+
+        if not is_stored_first:
+            extend_file()
+        os.posix_fallocate(descriptor, 0, length)
+        with mmap.mmap(descriptor, length) as mapping:
+            mapping[:] = b"S" * length
+            if is_stored_first:
+                extend_file()
+            mapping.flush()
+    assert paths[1].read_bytes().count(b"S") == length
+
+
+def test_earlier_local_extension_loses_no_store(paths: list[Path]) -> None:
     with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as earlier_descriptor:
         os.write(earlier_descriptor, bytes(mmap.PAGESIZE))
         os.fsync(earlier_descriptor)
         paths[1].write_bytes(b"a" * 100)
-        descriptor = os.open(paths[0], os.O_RDWR)
-        mapping = mmap.mmap(descriptor, 0)
-        os.truncate(paths[1], 200)
-        store_past_length(mapping, 150, b"stored")
-        expect_lost_stores(descriptor, mapping)
+        with open_descriptor(paths[0]) as descriptor, mmap.mmap(descriptor, 0) as mapping:
+            os.truncate(paths[1], 200)
+            store_past_length(mapping, 150, b"stored")
+            mapping.flush()
+    assert paths[1].read_bytes() == b"a" * 100 + bytes(50) + b"stored" + bytes(44)
 
 
 @contextlib.contextmanager
@@ -164,15 +197,40 @@ def test_local_growth_keeps_the_bytes_of_another_machine(paths: list[Path], call
 
 
 @pytest.mark.parametrize("call", ["ftruncate", "fallocate"])
-def test_store_that_a_local_growth_erases_is_reported(cluster: Cluster, paths: list[Path],
-                                                      call: str) -> None:
-    with expect_error(errno.EIO), map_and_append(paths) as (descriptor, mapping):
+def test_local_growth_keeps_a_store_past_the_former_size(paths: list[Path], call: str) -> None:
+    with map_and_append(paths) as (descriptor, mapping):
         mapping[:1] = b"s"
         store_past_length(mapping, 150, b"stored")
         grow_file(descriptor, call)
         mapping.flush()
-    cluster.run_json_command("accept-loss", "/file")
-    assert paths[1].read_bytes()[:200] == b"s" + b"a" * 99 + b"b" * 100
+    assert paths[1].read_bytes() == (
+        b"s" + b"a" * 99 + b"b" * 50 + b"stored" + b"b" * 44 + bytes(50))
+
+
+@pytest.mark.parametrize("call", ["truncate", "ftruncate", "fallocate"])
+def test_growth_through_another_descriptor_keeps_the_stores(paths: list[Path], call: str) -> None:
+    paths[0].write_bytes(b"a" * 100)
+    with (open_descriptor(paths[0]) as other_descriptor, open_descriptor(paths[0]) as descriptor,
+          mmap.mmap(descriptor, 0) as mapping):
+        mapping[:1] = b"s"
+        if call == "truncate":
+            os.truncate(paths[0], 250)
+        else:
+            grow_file(other_descriptor, call)
+        mapping.flush()
+    assert paths[1].read_bytes() == b"s" + b"a" * 99 + bytes(150)
+
+
+def test_changed_page_loses_no_store_of_its_neighbors(paths: list[Path]) -> None:
+    paths[0].write_bytes(bytes(3 * mmap.PAGESIZE))
+    descriptor = os.open(paths[0], os.O_RDWR)
+    mapping = mmap.mmap(descriptor, 0)
+    mapping[:] = b"s" * len(mapping)
+    with open_descriptor(paths[1]) as writer:
+        os.pwrite(writer, b"w", mmap.PAGESIZE)
+        expect_lost_stores(descriptor, mapping)
+        for offset in (0, 2 * mmap.PAGESIZE):
+            assert os.pread(writer, mmap.PAGESIZE, offset) == b"s" * mmap.PAGESIZE
 
 
 def test_zeros_are_saved_after_a_write_back_beside_an_extension(paths: list[Path]) -> None:
@@ -214,6 +272,19 @@ def test_stores_beside_local_changes_of_the_size(paths: list[Path], truncates: b
     assert 0 not in content[8:]
 
 
+def test_stores_beside_appends_through_another_descriptor(paths: list[Path]) -> None:
+    """Each append recalls the last page, which is read again while that call runs."""
+    paths[0].write_bytes(bytes(8))
+    with (open_descriptor(paths[0]) as descriptor, mmap.mmap(descriptor, 8) as mapping,
+          open_descriptor(paths[0], os.O_WRONLY | os.O_APPEND) as appender):
+        with repeat_in_children(lambda: os.write(appender, b"record")):
+            for counter in repeat_for(5):
+                store_or_fail(mapping, 0, struct.pack("Q", counter))
+        mapping.flush()
+    content = paths[1].read_bytes()
+    assert content == struct.pack("Q", counter) + b"record" * (len(content) // 6 - 1)
+
+
 def test_write_back_does_not_undo_a_truncate(paths: list[Path]) -> None:
     size = 4 << 20
     for index in range(20):
@@ -232,7 +303,7 @@ def test_write_back_does_not_undo_a_truncate(paths: list[Path]) -> None:
         assert other_path.stat().st_size == 0
 
 
-def test_write_back_does_not_replace_a_later_write(paths: list[Path]) -> None:
+def test_write_back_does_not_replace_a_later_write(cluster: Cluster, paths: list[Path]) -> None:
     size = 1 << 20
     for index in range(40):
         path, other_path = [path.with_name(str(index)) for path in paths]
@@ -246,5 +317,6 @@ def test_write_back_does_not_replace_a_later_write(paths: list[Path]) -> None:
             write.join()
         with contextlib.suppress(OSError):
             os.close(descriptor)
+        cluster.run_command("accept-loss", f"/{index}")
         with open_descriptor(other_path) as reader:
             assert os.pread(reader, 5, 0) == b"later"

@@ -16,6 +16,9 @@ from support.cluster import Cluster
 
 pytestmark = needs_shared_mappings
 
+# A partial last page would be written back before another machine changes it.
+FULL_PAGE = b"." * mmap.PAGESIZE
+
 
 @pytest.fixture
 def paths(cluster: Cluster) -> list[Path]:
@@ -24,7 +27,7 @@ def paths(cluster: Cluster) -> list[Path]:
 
 def store_into_changed_page(paths: list[Path]) -> tuple[int, mmap.mmap]:
     """Returns a descriptor of the first mount, and its mapping, whose write-back will fail."""
-    paths[0].write_bytes(b"..")
+    paths[0].write_bytes(FULL_PAGE)
     descriptor = os.open(paths[0], os.O_RDWR)
     mapping = mmap.mmap(descriptor, 2)
     mapping[0:1] = b"a"
@@ -41,11 +44,11 @@ def test_later_descriptor_does_not_get_a_reported_error(paths: list[Path]) -> No
     with open_descriptor(paths[0], os.O_WRONLY) as later_descriptor:
         os.write(later_descriptor, b"cd")
         os.fsync(later_descriptor)
-    assert paths[1].read_bytes() == b"cd"
+    assert paths[1].read_bytes() == b"cd" + FULL_PAGE[2:]
 
 
 def test_later_descriptor_gets_an_unreported_error_once(paths: list[Path]) -> None:
-    paths[0].write_bytes(b"..")
+    paths[0].write_bytes(FULL_PAGE)
     libc = ctypes.CDLL(None)
     libc.mmap.restype = ctypes.c_void_p
     with open_descriptor(paths[0]) as descriptor:  # Python's mapping would keep a duplicate.

@@ -241,7 +241,9 @@ Task<Status> Handle::truncate(pb::SetAttributes::Request request) {
 }
 
 Task<Status> Handle::commit_and_truncate(pb::SetAttributes::Request request) {
-  const Writer::Pause pause(writer_);
+  // A growth commutes with writes, and may wait for a recall whose SizePin handler needs to write.
+  std::optional<Writer::Pause> pause;
+  if (!request.grow_only()) pause.emplace(writer_);
   CO_RETURN_IF_ERROR(co_await writer_.commit());
   // A truncate removes only committed bytes.
   if (!request.grow_only()) co_await file_->commit_writes({request.size(), kMaxFileSize});

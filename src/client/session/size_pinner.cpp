@@ -6,20 +6,30 @@ namespace leasefs::client {
 namespace {
 
 constexpr Duration kGrantUseDelay = 100us;
+constexpr uint64_t kMaxPageSize = 64 * kKiB;
 
 }  // namespace
 
+ByteRange SizePinner::get_last_page() const {
+  const uint64_t size = std::min(get_size_(), kMaxFileSize - 1);
+  return {size - size % kMaxPageSize, size + 1};
+}
+
 bool SizePinner::has_rights() const {
-  return layout_.get_status() &&
+  return layout_.permits(get_last_page(), pb::IOMODE_WRITE) &&
          (layout_.is_only_writer() ||
           layout_.permits({get_size_(), kMaxFileSize}, pb::IOMODE_EXCLUSIVE));
 }
 
 Task<> SizePinner::request_rights() {
   Backoff backoff = layout_.create_backoff();
-  const ByteRange range{std::min(get_size_(), kMaxFileSize - 1), kMaxFileSize};
-  request_status_ = co_await layout_.request_segment(range, range, pb::IOMODE_EXCLUSIVE, backoff,
-                                                     /*accepts_only_writer=*/true);
+  const ByteRange page = get_last_page();
+  const ByteRange end{page.end - 1, kMaxFileSize};
+  const bool may_write = layout_.permits({page.offset, end.offset}, pb::IOMODE_WRITE);
+  Task<Status> request = may_write
+                             ? layout_.request_segment(end, end, pb::IOMODE_EXCLUSIVE, backoff)
+                             : layout_.request_segment(page, kWholeFile, pb::IOMODE_WRITE, backoff);
+  request_status_ = co_await request;
   request_ended_.notify_all();
 }
 

@@ -6,7 +6,8 @@
 namespace leasefs::client {
 
 // A pin rests on the same rights as an append: the only-writer status, or an exclusive segment from
-// the end of the file on.
+// the end of the file on. It also needs the right to write the last page, because a request of its
+// RecallHandler would wait for the recall.
 class SizePinner {
  public:
   // `get_size` returns the size of the file, with the Session's uncommitted writes.
@@ -21,6 +22,7 @@ class SizePinner {
   void record_layout_end();
 
  private:
+  [[nodiscard]] ByteRange get_last_page() const;
   [[nodiscard]] bool has_rights() const;
   Task<> request_rights();
 

@@ -123,6 +123,7 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
     file_system.crash_watchdog.fail_requests();
     enable_timeouts(file_system);
   });
+  runtime.run_locked([&] { file_system.request_loop = nullptr; });
   file_system.unreleased_handles.read_queued_releases(session);
   return status;
 }

@@ -37,31 +37,21 @@ class PageDigests {
   // Call it after this machine has truncated the file to `size`, with the earlier content of the
   // page that holds that offset.
   void record_truncate(uint64_t size, std::string content);
-  // Call it after a write-back that the kernel has ended within a page, with the file's `tail` in
-  // the rest of that page. The kernel may have zeroed it. Returns true if that would change a byte.
-  bool record_cropped_tail(client::WritePiece tail);
-  // Call it if the kernel is about to zero its page from `offset`, with any stores and the bytes of
-  // another machine. That lasts until the page is read again.
-  void record_erased_tail(uint64_t offset);
-  // Call it for bytes of another machine that the kernel may zero in a page that is being read.
-  void record_erasable_tail(client::WritePiece tail);
-  // Returns the offset in `pages` of an erased tail, or of an erasable byte that has become zero.
-  [[nodiscard]] std::optional<uint64_t> find_erased_tail(client::WritePiece pages);
-  // Returns a copy of `pages` in which the zeros of a cropped tail are the bytes of `content`
-  // again, or nothing if there are none. A byte that has been seen with another value is no longer
-  // restored.
-  std::optional<std::string> restore_zeroed_bytes(client::WritePiece pages,
-                                                  std::span<const char> content);
+  // Call it if the kernel may discard stores in its page from `offset` on; see last_page.h. That
+  // lasts until the page is read again.
+  void record_unprotected_tail(uint64_t offset);
+  // Returns the length of the page at `offset` without such a tail.
+  [[nodiscard]] size_t get_protected_length(uint64_t offset);
 
-  // Fails if another machine has changed one of `pages`, of which the last may be partial.
-  // Otherwise they then differ from `content` only in their stores.
-  Status check_unchanged(client::WritePiece pages, std::span<char> content);
+  // Returns false if another machine has changed `page`, which may be partial. Otherwise it then
+  // differs from `content` only in its stores.
+  [[nodiscard]] bool check_unchanged(client::WritePiece page, std::span<char> content);
   // True if record_direct_write() has covered a part of a page of `range` since that was read.
   [[nodiscard]] bool has_direct_write(ByteRange range);
   [[nodiscard]] bool has_page(uint64_t offset);
-  // As find_differences() with whole pages, but returns only the changed bytes of an update: the
+  // As find_differences() with one whole page, but returns only the changed bytes of an update: the
   // file has data in the page already, and at most half of its bytes change, in few runs.
-  std::vector<client::WritePiece> find_sparse_file_changes(client::WritePiece pages,
+  std::vector<client::WritePiece> find_sparse_file_changes(client::WritePiece page,
                                                            std::span<const char> content);
 
  private:
@@ -74,9 +64,7 @@ class PageDigests {
 
   Mutex mutex_;
   absl::btree_map<uint64_t, Page> pages_ ABSL_GUARDED_BY(mutex_);  // By offset.
-  absl::btree_set<uint64_t> zeroed_offsets_ ABSL_GUARDED_BY(mutex_);
-  absl::btree_set<uint64_t> erasable_offsets_ ABSL_GUARDED_BY(mutex_);
-  absl::btree_set<uint64_t> erased_tail_offsets_ ABSL_GUARDED_BY(mutex_);
+  absl::btree_set<uint64_t> unprotected_offsets_ ABSL_GUARDED_BY(mutex_);
   // Of the pages in which an update has left only zeros, so that they look like holes.
   absl::btree_set<uint64_t> cleared_page_offsets_ ABSL_GUARDED_BY(mutex_);
 };

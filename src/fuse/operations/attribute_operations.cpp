@@ -152,6 +152,7 @@ Status get_attributes(const Request& request, fuse_ino_t inode, fuse_file_info* 
   if (S_ISREG(attributes.mode())) {
     // This request follows the last lookup of a system call, for the permission check.
     file_system.stale_retries.end_resolution(request.get_thread_id());
+    file_system.open_files.record_size_reply(attributes.file_id(), attributes.size());
     file_system.open_files.record_reported_size(attributes, request.get_fetch_time());
     RETURN_IF_ERROR(seeking_handle == nullptr
                         ? update_size_for_stat(request, inode, attributes.size())
@@ -217,9 +218,11 @@ Result<pb::Attributes> truncate_handle(const Request& request, FuseHandle& handl
   if (kind == TruncateKind::kAmbiguous) {
     RETURN_IF_ERROR(check_ambiguous_truncate(request, handle, size));
   } else if (kind == TruncateKind::kExplicit) {
-    RETURN_IF_ERROR(truncate_pages(request, handle.file_id, size, [&] {
+    const auto truncate = [&] {
       return request.run_task(handle.file->truncate(size, /*grow_only=*/false));
-    }));
+    };
+    RETURN_IF_ERROR(
+        resize_pages(request, handle.file_id, {.size = size, .handle = &handle, .run = truncate}));
   }
   return fetch_attributes(request, make_location(handle.file_id));
 }
@@ -240,15 +243,19 @@ Result<pb::Attributes> change_attributes(const Request& request, fuse_ino_t inod
   commit_local_writes(request, inode);
   if (is_resize && info != nullptr)
     return truncate_handle(request, get_handle(info), values.st_size);
-  pb::Attributes attributes;
+  std::optional<pb::Attributes> attributes;
   const auto send_changes = [&]() -> Status {
     ASSIGN_OR_RETURN(auto reply, request.call(encode_changes(inode, values, fields)));
     attributes = complete_attributes(request, std::move(*reply.mutable_attributes()), inode);
     return {};
   };
-  RETURN_IF_ERROR(is_resize ? truncate_pages(request, inode, values.st_size, send_changes)
-                            : send_changes());
-  return attributes;
+  if (is_resize) {
+    const auto size = static_cast<uint64_t>(values.st_size);
+    RETURN_IF_ERROR(resize_pages(request, inode, {.size = size, .run = send_changes}));
+    fields &= ~FUSE_SET_ATTR_SIZE;
+  }
+  if (!attributes) RETURN_IF_ERROR(send_changes());
+  return std::move(*attributes);
 }
 
 Status set_attributes(const Request& request, fuse_ino_t inode, struct stat* values, int fields,

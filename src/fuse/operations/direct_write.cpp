@@ -14,39 +14,6 @@
 namespace leasefs::fuse {
 namespace {
 
-// Begins `write.extension` directly before the write takes effect. Until then, a write-back must
-// attribute all bytes past the kernel's size to another machine.
-class ExtensionRecorder final : public Precondition {
- public:
-  ExtensionRecorder(const Request& request, const FuseHandle& handle, DirectWrite& write)
-      : caller_check_(request.get_caller_check()), handle_(handle), write_(write) {}
-
-  Status check_attempt(bool is_resend) override {
-    RETURN_IF_ERROR(caller_check_.check_attempt(is_resend));
-    if (is_resend) return {};
-    OpenInode& inode = *handle_.inode;
-    const uint64_t end = write_.piece.offset + write_.piece.bytes.size();
-    if (inode.may_allow_stores() && inode.kernel_size.may_be_below(end)) {
-      const uint64_t size = handle_.file->get_attributes().size();
-      if (inode.local_end.is_below(size)) inode.local_end.record_remote_size(size);
-    }
-    write_.extension.emplace(inode.local_end.begin_request(end));
-    return {};
-  }
-  bool hold_caller(Duration duration) override { return caller_check_.hold_caller(duration); }
-
- private:
-  Precondition& caller_check_;
-  const FuseHandle& handle_;
-  DirectWrite& write_;
-};
-
-template <typename T>
-T run_write(const Request& request, const FuseHandle& handle, DirectWrite& write, Task<T> task) {
-  ExtensionRecorder recorder(request, handle, write);
-  return request.get_file_system().context.run_task(std::move(task), &recorder);
-}
-
 client::AppendOptions begin_append(const Request& request, FuseHandle& handle,
                                    const DirectWrite& write) {
   const client::WritePiece& piece = write.piece;
@@ -64,14 +31,14 @@ Status append_bytes(const Request& request, FuseHandle& handle, DirectWrite& wri
   const client::WritePiece& piece = write.piece;
   const client::AppendOptions options = begin_append(request, handle, write);
   ASSIGN_OR_RETURN(const uint64_t offset,
-                   run_write(request, handle, write, handle.file->append(piece.bytes, options)));
+                   request.run_task(handle.file->append(piece.bytes, options)));
   if (options.required_offset && offset != *options.required_offset) {
     spdlog::warn(
         "short append by thread {}: the end of file {} moved from {} to {} during the call",
         request.get_thread_id(), handle.file_id, *options.required_offset, offset);
     return make_error(ErrorCode::kInterrupted, "another client changed the size");
   }
-  if (offset > piece.offset) inode.local_end.record_remote_size(offset);
+  if (offset == piece.offset) inode.kernel_size.record_write({offset, offset + piece.bytes.size()});
   inode.append_tracker.finish_request(offset + piece.bytes.size());
   inode.page_digests.record_direct_write({offset, offset + piece.bytes.size()});
   return {};
@@ -79,8 +46,10 @@ Status append_bytes(const Request& request, FuseHandle& handle, DirectWrite& wri
 
 Status write_in_place(const Request& request, FuseHandle& handle, DirectWrite& write) {
   handle.inode->append_tracker.end_call();
-  return run_write(request, handle, write,
-                   handle.file->write({&write.piece, 1}, &write.reply_time));
+  const client::WritePiece& piece = write.piece;
+  RETURN_IF_ERROR(request.run_task(handle.file->write({&piece, 1}, &write.reply_time)));
+  handle.inode->kernel_size.record_write({piece.offset, piece.offset + piece.bytes.size()});
+  return {};
 }
 
 // Reads through a handle of its own, because the writer's may be write-only.
@@ -105,8 +74,9 @@ Status write_ambiguous_request(const Request& request, FuseHandle& handle, Direc
   client::AppendOptions options = begin_append(request, handle, write);
   options.required_offset = piece.offset;
   ASSIGN_OR_RETURN(const uint64_t size,
-                   run_write(request, handle, write, handle.file->append(piece.bytes, options)));
+                   request.run_task(handle.file->append(piece.bytes, options)));
   if (size == piece.offset) {
+    handle.inode->kernel_size.record_write({size, size + piece.bytes.size()});
     handle.inode->append_tracker.finish_request(size + piece.bytes.size());
     return {};
   }
@@ -137,18 +107,6 @@ Status place_write(const Request& request, FuseHandle& handle, DirectWrite& writ
                                     : write_in_place(request, handle, write);
 }
 
-// A write-back during a write at `offset` finds a hole before it, and cannot tell whether another
-// machine had already extended the file there, which made stores valid.
-Status record_size_before_gap(const Request& request, const FuseHandle& handle, uint64_t offset) {
-  OpenInode& inode = *handle.inode;
-  if (!inode.local_end.is_below(offset) || !inode.kernel_size.may_be_below(offset)) return {};
-  ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, make_location(handle.file_id)));
-  if (inode.local_end.is_below(attributes.size())) {
-    inode.local_end.record_remote_size(std::min(attributes.size(), offset));
-  }
-  return {};
-}
-
 }  // namespace
 
 Status write_directly(const Request& request, FuseHandle& handle, DirectWrite& write) {
@@ -158,16 +116,13 @@ Status write_directly(const Request& request, FuseHandle& handle, DirectWrite& w
   OpenInode& inode = *handle.inode;
   inode.may_be_modified = true;
   const ByteRange range{write.piece.offset, write.piece.offset + write.piece.bytes.size()};
-  inode.kernel_size.end_growth_below(range.end);
-  inode.local_end.record_write(range);
-  if (inode.may_have_stores())
-    RETURN_IF_ERROR(record_size_before_gap(request, handle, range.offset));
   if (inode.has_cached_pages) inode.page_digests.record_direct_write(range);
   RETURN_IF_ERROR(place_write(request, handle, write));
   if (inode.has_cached_pages) inode.page_digests.record_direct_write(range);
   const bool must_commit = handle.has_set_id_bits.exchange(false) || (write.flags & O_DSYNC) != 0;
-  if (must_commit) RETURN_IF_ERROR(request.run_task(handle.file->flush()));
-  return {};
+  Status status = must_commit ? request.run_task(handle.file->flush()) : Status();
+  if (!status) inode.kernel_size.record_write({});
+  return status;
 }
 
 }  // namespace leasefs::fuse

@@ -80,7 +80,6 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
   handle.has_set_id_bits = (attributes.mode() & (S_ISUID | S_ISGID)) != 0;
   handle.allows_stores = message.read() && message.write();
   if (handle.allows_stores) handle.inode->needs_page_digests = true;
-  if (message.truncate()) handle.inode->local_end.limit_to(0);
   if (message.truncate() && !message.create()) {
     handle.inode->kernel_size.begin_truncating_open();
     handle.truncating_thread_id = request.get_thread_id();
@@ -125,8 +124,9 @@ Status check_not_executing(const Request& request, FileId file_id) {
   return {};
 }
 
-Status reply_to_invalidation(const Request& request) {
+Status reply_to_invalidation(const Request& request, int flags) {
   fuse_file_info info{.fh = kInvalidationHandle};
+  info.keep_cache = (flags & InodeBarrier::kKeepCacheFlag) != 0 ? 1 : 0;
   info.direct_io = 1;
   info.noflush = 1;  // A FLUSH takes the inode lock, which the waiting caller may hold.
   fuse_reply_open(request.get_raw(), &info);
@@ -134,8 +134,9 @@ Status reply_to_invalidation(const Request& request) {
 }
 
 Status open_file(const Request& request, fuse_ino_t inode, fuse_file_info* info) {
-  if (is_thread_of_process(request.get_thread_id(), getpid()))
-    return reply_to_invalidation(request);
+  if (is_thread_of_process(request.get_thread_id(), getpid())) {
+    return reply_to_invalidation(request, info->flags);
+  }
   FileSystem& file_system = request.get_file_system();
   const pb::Open::Request message = encode_open(request, make_location(inode), info->flags);
   if (message.truncate() && !message.write()) RETURN_IF_ERROR(check_not_executing(request, inode));
@@ -255,6 +256,7 @@ Status sync_file(const Request& request, fuse_ino_t /*inode*/, int /*is_data_onl
 Status release_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
   if (info->fh == kInvalidationHandle) return request.reply_status();
   request.get_file_system().unreleased_handles.release_mount(get_handle(info));
+  release_last_page(request, get_handle(info));
   close_handle(request.get_file_system(), get_handle(info));
   return request.reply_status();
 }

@@ -13,7 +13,12 @@ namespace {
 constexpr double kPrivateNameTimeoutSeconds = 1e9;
 
 Status reply_entry(const Request& request, fuse_ino_t parent, const char* name,
-                   const pb::Attributes& attributes, double name_timeout_seconds = 0) {
+                   const pb::Attributes& attributes, double name_timeout_seconds = 0,
+                   bool is_for_page_read = false) {
+  // The probe of a page read has a size that includes the bytes of that read.
+  if (!is_for_page_read) {
+    request.get_file_system().open_files.record_size_reply(attributes.file_id(), attributes.size());
+  }
   request.get_file_system().open_files.record_reported_size(attributes, request.get_fetch_time());
   NodeTable& nodes = request.get_file_system().nodes;
   fuse_entry_param entry = make_entry(attributes);
@@ -75,7 +80,7 @@ Status look_up_private_name(const Request& request, const char* name) {
   }
   RETURN_IF_ERROR(attributes);
   return reply_entry(request, kPrivateDirectoryId, name, *attributes,
-                     parsed->is_probe ? 0 : kPrivateNameTimeoutSeconds);
+                     parsed->is_probe ? 0 : kPrivateNameTimeoutSeconds, parsed->is_for_page_read);
 }
 
 Status look_up_name(const Request& request, fuse_ino_t parent, const char* name) {

@@ -100,6 +100,13 @@ OpenInode* OpenFiles::log_event(const SizeEvent& event) {
   return position == entries_.end() ? nullptr : position->second.inode.get();
 }
 
+void OpenFiles::record_size_reply(FileId file_id, uint64_t size) {
+  const std::shared_ptr<OpenInode> inode = find_inode(file_id);
+  if (inode && inode->may_allow_stores() && inode->kernel_size.get_exact_size() != size) {
+    inode->size_replies.add_reply(size);
+  }
+}
+
 void OpenFiles::record_reported_size(const pb::Attributes& attributes, LocalTime fetch_time) {
   if (!S_ISREG(attributes.mode())) return;
   const MutexLock lock(mutex_);
@@ -109,7 +116,6 @@ void OpenFiles::record_reported_size(const pb::Attributes& attributes, LocalTime
                                 .fetch_time = fetch_time});
   if (inode == nullptr) return;
   inode->kernel_size.add_candidate(attributes.size(), fetch_time);
-  inode->local_end.limit_to(attributes.size(), fetch_time);
   // The caller may go on to read up to the size that it is told.
   inode->reported_change_count = attributes.change_count();
 }
@@ -121,13 +127,13 @@ void OpenFiles::record_candidate(FileId file_id, uint64_t size) {
 }
 
 void OpenFiles::record_overwrite(FileId file_id, std::optional<uint64_t> size) {
+  if (size) record_size_reply(file_id, *size);
   const pid_t thread_id = ActiveRequest::get_current().thread_id;
   const MutexLock lock(mutex_);
   OpenInode* inode = log_event({SizeEvent::Kind::kOverwrite, file_id, size, thread_id});
   if (inode == nullptr) return;
   if (size) {
     inode->kernel_size.set_exact_size(*size, thread_id);
-    inode->local_end.limit_to(*size);
   } else {
     inode->kernel_size.begin_overwrite(thread_id);
   }

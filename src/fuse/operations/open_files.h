@@ -10,8 +10,9 @@
 
 #include "client/session/session.h"
 #include "common/mutex.h"
-#include "fuse/mapping/local_end.h"
+#include "fuse/mapping/last_page.h"
 #include "fuse/mapping/page_digests.h"
+#include "fuse/mapping/size_replies.h"
 #include "fuse/process/descriptor_holders.h"
 #include "fuse/process/process_state.h"
 #include "fuse/size/append_tracker.h"
@@ -31,7 +32,9 @@ struct OpenInode {
   PageDigests page_digests;
   // Keeps the reads for the page cache from overlapping a truncate of this machine.
   std::shared_mutex page_read_mutex;
-  LocalEnd local_end;
+  std::atomic<size_t> resize_count = 0;  // Of running resize_pages() calls.
+  LastPage last_page;
+  SizeReplies size_replies;
   // Set once a handle that allows a writable shared mapping has been opened.
   std::atomic<bool> needs_page_digests = false;
   // Set once the kernel has read pages into its cache, for a mapping or for splice.
@@ -136,6 +139,8 @@ class OpenFiles {
   std::optional<ErrorCode> take_write_back_error(FuseHandle& handle);
   // Call it before each LOOKUP or GETATTR reply. `attributes` are not older than `fetch_time`.
   void record_reported_size(const pb::Attributes& attributes, LocalTime fetch_time);
+  // Call it before that; see SizeReplies.
+  void record_size_reply(FileId file_id, uint64_t size);
   // For any other reply from which the kernel may cache `size`.
   void record_candidate(FileId file_id, uint64_t size);
   // See KernelSize. Call it without a `size` before that is fetched, and again before the reply.

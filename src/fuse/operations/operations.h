@@ -32,12 +32,19 @@ void flush_handles(const Request& request, const std::vector<std::shared_ptr<Fus
 // Succeeds if `handle` has been closed meanwhile.
 Task<Status> flush_if_open(FuseHandle& handle);
 
+using HandleList = std::vector<std::shared_ptr<FuseHandle>>;
+// Returns the handles of the file that allow stores through a shared mapping.
+HandleList list_mappable_handles(const Request& request, FileId file_id);
+// Returns the count of bytes below the end of the file, and fills the rest of `pages` with zeros.
+Task<Result<uint64_t>> read_padded(FuseHandle& handle, uint64_t offset, std::span<char> pages);
 // Fills `pages` for the page cache. Returns the count of bytes below the end of the file.
 Result<uint64_t> read_pages(const Request& request, FuseHandle& handle, uint64_t offset,
                             std::span<char> pages);
 // Commits the stores into the file's cached pages, and makes their next access read the file again.
 // Fails only if the mount stops meanwhile.
 Status invalidate_pages(const Request& request, const FuseHandle& handle);
+// The same for the page that holds `offset`. Blocks until the kernel has dropped it.
+void invalidate_page(const FileSystem& file_system, FileId file_id, uint64_t offset);
 // Commits the stores in `pages`. If that fails, so does every handle that could have made them.
 // The result is the reply to the kernel, whose own report of an error would reach other handles.
 Status write_back_pages(const Request& request, FuseHandle& handle, client::WritePiece pages);
@@ -46,13 +53,16 @@ Status check_stores(const FuseHandle& handle);
 // For fsync() and close(). The same, but each handle that was open at a failed write-back first
 // gets the error of that write-back once.
 Status report_stores(const Request& request, FuseHandle& handle);
-// Runs `resize`, after whose reply the kernel may raise its cached size to `size`.
-Status resize_pages(const Request& request, FileId file_id, OpenInode& inode, uint64_t size,
-                    absl::FunctionRef<Status()> resize);
-// The same for `truncate`, which sets the file's size to `size`. The kernel may then write back a
-// part of the page that holds this offset.
-Status truncate_pages(const Request& request, FileId file_id, uint64_t size,
-                      absl::FunctionRef<Status()> truncate);
+
+// A truncate, or with `grow_only` an fallocate().
+struct Resize {
+  uint64_t size = 0;
+  bool grow_only = false;
+  FuseHandle* handle = nullptr;  // Null for a call by path.
+  absl::FunctionRef<Status()> run;
+};
+// Sets the size with `resize.run`, or through the handle that has pinned it; see last_page.h.
+Status resize_pages(const Request& request, FileId file_id, const Resize& resize);
 
 // Commits and releases `handle`, with its locks. Errors are logged.
 void close_handle(FileSystem& file_system, FuseHandle& handle);

@@ -156,21 +156,14 @@ Status allocate_range(const Request& request, fuse_ino_t /*inode*/, int mode, of
   handle.confirm_open();
   handle.inode->append_tracker.end_call();
   handle.inode->kernel_size.end_any_call();
-  // The kernel would keep a page that it has zeroed past an outdated size.
-  if (handle.inode->has_cached_pages) {
-    ASSIGN_OR_RETURN(const auto outdated_size,
-                     find_outdated_size(request, handle.file_id, handle.inode->kernel_size));
-    if (outdated_size) {
-      handle.inode->local_end.record_remote_size(*outdated_size + 1);
-      RETURN_IF_ERROR(invalidate_pages(request, handle));
-    }
-  }
-  const auto extension = handle.inode->local_end.begin_request(offset + length);
   ResizeTracker& resize_tracker = request.get_file_system().resize_tracker;
   resize_tracker.begin_resize(handle.file_id);
-  const Status status = resize_pages(request, handle.file_id, *handle.inode, offset + length, [&] {
-    return request.run_task(handle.file->truncate(offset + length, /*grow_only=*/true));
-  });
+  const auto size = static_cast<uint64_t>(offset + length);
+  const auto grow = [&] {
+    return request.run_task(handle.file->truncate(size, /*grow_only=*/true));
+  };
+  const Status status = resize_pages(
+      request, handle.file_id, {.size = size, .grow_only = true, .handle = &handle, .run = grow});
   resize_tracker.finish_resize(handle.file_id);
   if (status && !record_size_extension(request, handle, offset + length)) return {};
   return request.reply_status(status);

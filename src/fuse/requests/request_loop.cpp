@@ -74,6 +74,22 @@ void RequestLoop::reply_write_at(fuse_req_t request, size_t byte_count, LocalTim
   deferred_replies_.emplace(time, WriteReply{request, byte_count});
 }
 
+bool RequestLoop::start_job(std::function<void()> job) {
+  const MutexLock lock(mutex_);
+  if (result_) return false;
+  try {
+    start_background_thread("leasefs-fuse", [this, job = std::move(job)] {
+      job();
+      record_thread_exit();
+    }).detach();
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot start a thread for a job: {}", error.what());
+    return false;
+  }
+  ++thread_count_;
+  return true;
+}
+
 void RequestLoop::run_worker() {
   prctl(PR_SET_TIMERSLACK, 1);  // The default of 50 us is as long as most deferrals.
   fuse_buf buffer{};
@@ -117,6 +133,10 @@ void RequestLoop::run_worker() {
     }
   }
   std::free(buffer.mem);
+  record_thread_exit();
+}
+
+void RequestLoop::record_thread_exit() {
   const MutexLock lock(mutex_);
   if (--thread_count_ == 0) thread_exited_.notify_one();
 }

@@ -28,6 +28,9 @@ class RequestLoop {
   Status run(const std::function<void()>& on_stall);
   // For handlers. Answers a WRITE, but not before `time`.
   void reply_write_at(fuse_req_t request, size_t byte_count, LocalTime time);
+  // Runs `job`, which may wait for a request, in a new thread for which run() waits as for a
+  // handler. Returns false if the loop has stopped or no thread can be started.
+  bool start_job(std::function<void()> job);
 
  private:
   struct WriteReply {
@@ -36,6 +39,7 @@ class RequestLoop {
   };
 
   void run_worker();
+  void record_thread_exit();
   // Returns true if the handler has blocked, so that the calling thread is no reader.
   bool serve_request(const fuse_buf& buffer, size_t size);
   void send_due_replies();

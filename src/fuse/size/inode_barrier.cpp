@@ -33,8 +33,16 @@ int refresh_cached_size(const char* path, PrivateCallResult& result) {
   return code != 0 ? code : query_cached_size(path, result);
 }
 
-int open_and_close(const char* path, PrivateCallResult& /*result*/) {
-  const int descriptor = open(path, O_RDONLY | O_CLOEXEC);
+// The second open() alone would write back one page at a time, each with its own commit.
+int write_back_and_reopen(const char* path, PrivateCallResult& /*result*/) {
+  int descriptor = open(path, O_RDONLY | O_CLOEXEC | InodeBarrier::kKeepCacheFlag);
+  if (descriptor < 0) return descriptor;
+  // Unlike fsync(), it takes no inode lock. The mount reports a failed write-back by itself.
+  std::ignore = sync_file_range(
+      descriptor, 0, 0,
+      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
+  close(descriptor);
+  descriptor = open(path, O_RDONLY | O_CLOEXEC);
   return descriptor < 0 ? descriptor : close(descriptor);
 }
 
@@ -53,8 +61,8 @@ std::future<PrivateCallResult> InodeBarrier::start_barrier(FileId file_id) const
   return start_call(std::to_string(file_id), change_nothing);
 }
 
-std::future<PrivateCallResult> InodeBarrier::start_probe(FileId file_id) const {
-  return start_call(fmt::format("{}{}", file_id, kProbeSuffix), query_cached_size);
+std::future<PrivateCallResult> InodeBarrier::start_probe(FileId file_id, size_t name_index) const {
+  return start_call(fmt::format("{}.{}{}", file_id, name_index, kProbeSuffix), query_cached_size);
 }
 
 std::future<PrivateCallResult> InodeBarrier::start_descriptor_probe(pid_t thread_id,
@@ -63,7 +71,7 @@ std::future<PrivateCallResult> InodeBarrier::start_descriptor_probe(pid_t thread
 }
 
 std::future<PrivateCallResult> InodeBarrier::start_invalidation(FileId file_id) const {
-  return start_call(std::to_string(file_id), open_and_close);
+  return start_call(std::to_string(file_id), write_back_and_reopen);
 }
 
 void InodeBarrier::cache_private_directory() const {
@@ -122,6 +130,8 @@ std::future<PrivateCallResult> InodeBarrier::start_call(const std::string& name,
 std::optional<InodeBarrier::PrivateName> InodeBarrier::parse_private_name(std::string_view name) {
   PrivateName parsed{.is_probe = name.ends_with(kProbeSuffix)};
   const auto result = std::from_chars(name.data(), name.data() + name.size(), parsed.file_id);
+  parsed.is_for_page_read =
+      parsed.is_probe && !std::string_view(result.ptr, name.end()).starts_with(".0");
   return result.ec == std::errc() ? std::optional(parsed) : std::nullopt;
 }
 

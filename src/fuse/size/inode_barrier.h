@@ -6,8 +6,10 @@
 // the inode is running, and always caches the size in the reply.
 // A *probe* is a lookup and a query of the cached size. It needs neither the inode lock nor a
 // writable mount, but the kernel may discard its reply.
-// An *invalidation* is an open() and a close(). The kernel writes back and drops the cached pages.
+// An *invalidation* writes the cached pages back, and then makes the kernel drop them by an open().
 #pragma once
+
+#include <fcntl.h>
 
 #include <atomic>
 #include <filesystem>
@@ -40,13 +42,19 @@ class InodeBarrier {
   struct PrivateName {
     FileId file_id = 0;
     bool is_probe = false;
+    bool is_for_page_read = false;
   };
+
+  // Marks the open() for that write-back, which must keep the pages.
+  static constexpr int kKeepCacheFlag = O_DSYNC;
 
   explicit InodeBarrier(const std::filesystem::path& mount_point);
 
   // Each call runs in a new thread. The result is ready once the kernel has processed the reply.
   std::future<PrivateCallResult> start_barrier(FileId file_id) const;
-  [[nodiscard]] std::future<PrivateCallResult> start_probe(FileId file_id) const;
+  // Probes with the same `name_index` can wait for each other. It is above 0 for a page read.
+  [[nodiscard]] std::future<PrivateCallResult> start_probe(FileId file_id,
+                                                           size_t name_index = 0) const;
   // A probe through a descriptor of another thread, which needs no name.
   [[nodiscard]] std::future<PrivateCallResult> start_descriptor_probe(pid_t thread_id,
                                                                       int descriptor) const;

@@ -6,6 +6,9 @@ namespace leasefs::fuse {
 
 void KernelSize::add_candidate(uint64_t size, LocalTime fetch_time) {
   const MutexLock lock(mutex_);
+  // The kernel discards a reply whose request has preceded the end of the write.
+  const bool precedes_write = fetch_time != LocalTime() && fetch_time <= write_time_;
+  if (size < written_range_.end && !precedes_write) written_range_ = {};
   for (SizeSet* sizes : {&candidates_, &present_sizes_, &final_sizes_}) {
     sizes->add_size(size);
     // An unfinished write extends the new size too.
@@ -25,7 +28,6 @@ void KernelSize::mark_size_unknown() {
 void KernelSize::begin_overwrite(pid_t thread_id) {
   const MutexLock lock(mutex_);
   end_call();
-  growth_ = {};
   call_ = {.thread_id = thread_id, .is_overwrite = true};
 }
 
@@ -33,6 +35,7 @@ void KernelSize::set_exact_size(uint64_t size, pid_t thread_id) {
   const MutexLock lock(mutex_);
   end_call();
   call_ = {.thread_id = thread_id, .is_overwrite = true, .size = size};
+  written_range_ = {};
   candidates_ = final_sizes_ = SizeSet(size);
   present_sizes_.add_size(size);
   for (ProbeState& probe : probes_) probe.reported_sizes.add_size(size);
@@ -49,31 +52,26 @@ void KernelSize::extend_to(uint64_t end, pid_t thread_id) {
   for (ProbeState& probe : probes_) probe.max_write_end = std::max(probe.max_write_end, end);
 }
 
+void KernelSize::record_write(ByteRange range) {
+  const MutexLock lock(mutex_);
+  const bool is_continuation = !range.is_empty() && range.offset == written_range_.end;
+  written_range_ = is_continuation ? written_range_.get_hull(range) : range;
+  write_time_ = std::chrono::steady_clock::now();
+}
+
+uint64_t KernelSize::find_write_start(uint64_t end) const {
+  const MutexLock lock(mutex_);
+  return end <= written_range_.end ? std::min(written_range_.offset, end) : end;
+}
+
 void KernelSize::end_call_of_thread(pid_t thread_id) {
   const MutexLock lock(mutex_);
   if (thread_id != 0 && call_ && call_->thread_id == thread_id) end_call();
-  if (thread_id != 0 && growth_.thread_id == thread_id) growth_ = {};
 }
 
 void KernelSize::end_any_call() {
   const MutexLock lock(mutex_);
   end_call();
-  growth_ = {};
-}
-
-void KernelSize::begin_growth(const Growth& growth) {
-  const MutexLock lock(mutex_);
-  growth_ = growth;
-}
-
-void KernelSize::end_growth_below(uint64_t end) {
-  const MutexLock lock(mutex_);
-  if (growth_.range.offset < end) growth_ = {};
-}
-
-KernelSize::Growth KernelSize::get_growth() const {
-  const MutexLock lock(mutex_);
-  return growth_;
 }
 
 void KernelSize::end_call() {
@@ -145,6 +143,11 @@ std::optional<uint64_t> KernelSize::get_exact_size() const {
 bool KernelSize::may_be_below(uint64_t size) const {
   const MutexLock lock(mutex_);
   return present_sizes_.has_size_below(size) || (size > 0 && truncating_open_count_ > 0);
+}
+
+bool KernelSize::may_be_within(ByteRange range) const {
+  const MutexLock lock(mutex_);
+  return present_sizes_.has_size_within(range.offset, range.end);
 }
 
 bool KernelSize::has_other_candidate(uint64_t size) const {

@@ -21,7 +21,6 @@
 
 #include "common/mutex.h"
 #include "common/units.h"
-#include "fuse/process/process_state.h"
 #include "fuse/size/size_set.h"
 #include "protocol/segments.h"
 
@@ -49,13 +48,6 @@ class KernelSize {
     kOutdated,
     kMayBeOverwritten,  // Current, but the kernel may not have used an older overwrite yet.
   };
-  // An overwrite or fallocate() that raises the size. Recent kernels zero its `range` in the page
-  // cache, at some time between the reply and the end of the call.
-  struct Growth {
-    ByteRange range;
-    pid_t thread_id = 0;
-    std::optional<SystemCall> call;
-  };
 
   // `size` was the file's size at some time after `fetch_time`.
   void add_candidate(uint64_t size, LocalTime fetch_time = {});
@@ -66,12 +58,12 @@ class KernelSize {
   // Call these two only for a reply that the kernel is certain to get.
   void set_exact_size(uint64_t size, pid_t thread_id);
   void extend_to(uint64_t end, pid_t thread_id);
+  // Call it once a write has taken effect at the `range` of its request, and with an empty one if
+  // that request fails afterwards.
+  void record_write(ByteRange range);
   // The thread has finished its earlier calls, or another request holds the inode lock.
   void end_call_of_thread(pid_t thread_id);
   void end_any_call();
-  void begin_growth(const Growth& growth);
-  // A write or write-back up to `end` implies that a growth from a lower size has ended.
-  void end_growth_below(uint64_t end);
   // Between these two, an open() with O_TRUNC may set the size to 0 at any time.
   void begin_truncating_open();
   void finish_truncating_open();
@@ -89,10 +81,12 @@ class KernelSize {
   // Returns the size if the kernel has it now and no reply in flight can change it.
   [[nodiscard]] std::optional<uint64_t> get_exact_size() const;
   [[nodiscard]] bool may_be_below(uint64_t size) const;
+  [[nodiscard]] bool may_be_within(ByteRange range) const;
   // True if may_equal() holds for a size other than `size`.
   [[nodiscard]] bool has_other_candidate(uint64_t size) const;
-  // Its range is empty unless it may be unfinished.
-  [[nodiscard]] Growth get_growth() const;
+  // Returns the lowest offset from which the latest write covers every byte up to `end`, or `end`.
+  // If the kernel's size lies between the two, that call has not returned.
+  [[nodiscard]] uint64_t find_write_start(uint64_t end) const;
 
  private:
   void end_call() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -104,7 +98,8 @@ class KernelSize {
   SizeSet present_sizes_ ABSL_GUARDED_BY(mutex_);
   SizeSet final_sizes_ ABSL_GUARDED_BY(mutex_);
   std::optional<LockedCall> call_ ABSL_GUARDED_BY(mutex_);
-  Growth growth_ ABSL_GUARDED_BY(mutex_);
+  ByteRange written_range_ ABSL_GUARDED_BY(mutex_);  // Empty once the size may have been lowered.
+  LocalTime write_time_ ABSL_GUARDED_BY(mutex_);
   std::list<ProbeState> probes_ ABSL_GUARDED_BY(mutex_);
   size_t truncating_open_count_ ABSL_GUARDED_BY(mutex_) = 0;
   bool are_writes_allowed_ ABSL_GUARDED_BY(mutex_) = false;

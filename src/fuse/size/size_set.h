@@ -38,10 +38,11 @@ class SizeSet {
   [[nodiscard]] bool contains_size(uint64_t size) const {
     return has_every_size_ || std::ranges::count(sizes_, size) > 0;
   }
-  [[nodiscard]] bool has_size_below(uint64_t end) const {
+  [[nodiscard]] bool has_size_within(uint64_t start, uint64_t end) const {
     return has_every_size_ ||
-           std::ranges::any_of(sizes_, [end](uint64_t size) { return size < end; });
+           std::ranges::any_of(sizes_, [=](uint64_t size) { return start <= size && size < end; });
   }
+  [[nodiscard]] bool has_size_below(uint64_t end) const { return has_size_within(0, end); }
   [[nodiscard]] std::optional<uint64_t> get_only_size() const {
     return sizes_.size() == 1 ? std::optional(sizes_.front()) : std::nullopt;
   }

@@ -18,26 +18,23 @@ constexpr Duration kMinProbeInterval = 1ms;
 constexpr Duration kMaxProbeInterval = 100ms;
 constexpr Duration kRunningThreadTimeout = 1ms;
 
-Status check_caller_waits(const Request& request, FileId file_id, LocalTime deadline) {
+Status check_caller_waits(const Request& request, FileId file_id) {
   if (ActiveRequest::get_current().is_abandoned() ||
       fuse_session_exited(request.get_file_system().kernel_session) != 0) {
     return make_error(ErrorCode::kTimeout, "the call on file {} has ended", file_id);
   }
-  if (Clock::now() < deadline) return {};
-  return make_error(ErrorCode::kTimeout, "the kernel has not accepted the size of file {}",
-                    file_id);
+  return {};
 }
 
 // Fails with kInterrupted if the probe may be waiting for the request's own caller.
-Result<PrivateCallResult> run_probe(const Request& request, FileId file_id, InodeLock lock,
-                                    LocalTime deadline) {
+Result<PrivateCallResult> run_probe(const Request& request, FileId file_id, InodeLock lock) {
   announce_blocking();  // Another thread must serve the probe's requests.
   const InodeBarrier& barrier = request.get_file_system().inode_barrier;
   const LocalTime start_time = Clock::now();
   auto call = barrier.start_probe(file_id);
   bool uses_descriptor = false;
   while (call.wait_for(kMaxProbeInterval) == std::future_status::timeout) {
-    RETURN_IF_ERROR(check_caller_waits(request, file_id, deadline));
+    RETURN_IF_ERROR(check_caller_waits(request, file_id));
     if (lock == InodeLock::kFree || uses_descriptor || !barrier.is_call_blocked(start_time))
       continue;
     const std::optional<SystemCall> seek = read_system_call(request.get_thread_id());
@@ -62,14 +59,12 @@ Status probe_until_current(const Request& request, FileId file_id, OpenInode& in
   KernelSize& kernel_size = inode.kernel_size;
   FileSystem& file_system = request.get_file_system();
   const LocalTime start_time = Clock::now();
-  const LocalTime deadline =
-      start_time + file_system.context.get_config().session.operation_timeout;
   std::future<PrivateCallResult> barrier;
   bool has_barrier_failed = false;
   for (Duration interval = kMinProbeInterval;;
        interval = std::min(2 * interval, kMaxProbeInterval)) {
     const KernelSize::Probe probe = kernel_size.begin_probe(size);
-    const Result<PrivateCallResult> call = run_probe(request, file_id, lock, deadline);
+    const Result<PrivateCallResult> call = run_probe(request, file_id, lock);
     const bool has_size = call && call->has_reached_mount;
     const ProbeResult result =
         kernel_size.finish_probe(probe, has_size ? std::optional(call->cached_size) : std::nullopt,
@@ -101,7 +96,7 @@ Status probe_until_current(const Request& request, FileId file_id, OpenInode& in
       if (outcome.error_number == 0) return {};
       has_barrier_failed = true;
     }
-    RETURN_IF_ERROR(check_caller_waits(request, file_id, deadline));
+    RETURN_IF_ERROR(check_caller_waits(request, file_id));
   }
 }
 
@@ -168,32 +163,51 @@ void start_size_barrier(const Request& request, FileId file_id) {
 Result<std::optional<uint64_t>> find_cached_size(const Request& request, FileId file_id,
                                                  const KernelSize& kernel_size) {
   if (const auto size = kernel_size.get_exact_size()) return size;
-  const LocalTime deadline =
-      Clock::now() + request.get_file_system().context.get_config().session.operation_timeout;
-  ASSIGN_OR_RETURN(const auto call, run_probe(request, file_id, InodeLock::kHeld, deadline));
+  ASSIGN_OR_RETURN(const auto call, run_probe(request, file_id, InodeLock::kHeld));
   return call.has_reached_mount ? std::optional(call.cached_size) : std::nullopt;
 }
 
-Result<std::optional<uint64_t>> find_outdated_size(const Request& request, FileId file_id,
-                                                   KernelSize& kernel_size) {
-  ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, make_location(file_id)));
-  if (!kernel_size.may_be_below(attributes.size())) return std::nullopt;
-  ASSIGN_OR_RETURN(const auto size, find_cached_size(request, file_id, kernel_size));
-  return size < attributes.size() ? size : std::nullopt;
-}
-
-void record_growth(const Request& request, OpenInode& inode, ByteRange range) {
-  if (range.is_empty() || range.offset % get_page_size() == 0 || !inode.may_allow_stores()) return;
-  const pid_t thread_id = request.get_thread_id();
-  inode.kernel_size.begin_growth({range, thread_id, read_system_call(thread_id)});
-}
-
-bool may_be_unfinished(const Request& request, FileId file_id, const KernelSize::Growth& growth) {
-  const bool is_recent = request.get_file_system().resize_tracker.may_be_resizing(file_id);
-  if (!growth.call) return is_recent;
+// The probe that sets the size then waits for the locked pages, to invalidate them. So a second one
+// reads the result.
+void raise_size_for_page_read(const Request& request, const FuseHandle& handle, ByteRange range) {
+  FileSystem& file_system = request.get_file_system();
+  OpenInode& inode = *handle.inode;
+  const auto get_outdated_sizes = [&] {
+    // Another machine's truncate may have lowered the size meanwhile.
+    const uint64_t end = std::min(range.end, get_known_size(request, handle));
+    return ByteRange{range.offset + 1, inode.kernel_size.find_write_start(end)};
+  };
+  const auto may_be_outdated = [&] {
+    const ByteRange sizes = get_outdated_sizes();
+    return !sizes.is_empty() && inode.kernel_size.may_be_within(sizes);
+  };
+  if (!inode.kernel_size.may_be_within({range.offset + 1, range.end}) || !may_be_outdated()) return;
   announce_blocking();
-  return read_system_call(growth.thread_id, is_recent ? kBarrierTimeout : kMaxProbeInterval) ==
-         growth.call;
+  const LocalTime start_time = Clock::now();
+  const KernelSize::Probe probe = inode.kernel_size.begin_probe(range.end);
+  std::vector<std::future<PrivateCallResult>> calls;
+  std::optional<uint64_t> cached_size;
+  LocalTime next_start_time = start_time;
+  while (cached_size < get_outdated_sizes().end && may_be_outdated() && inode.resize_count == 0 &&
+         Clock::now() - start_time < kBarrierTimeout && next_start_time != LocalTime::max()) {
+    const LocalTime now = Clock::now();
+    if (now >= next_start_time) {
+      for (int index = 0; index < 2; ++index) {
+        calls.push_back(file_system.inode_barrier.start_probe(handle.file_id, calls.size() + 1));
+      }
+      next_start_time = now + std::max<Duration>(now - start_time, kMinProbeInterval);
+    }
+    std::this_thread::sleep_for(std::clamp<Duration>((now - start_time) / 8, 50us, 10ms));
+    for (auto& call : calls) {
+      if (!call.valid() || call.wait_for(0s) != std::future_status::ready) continue;
+      const PrivateCallResult result = call.get();
+      if (result.error_number == 0) cached_size = result.cached_size;
+      if (!result.has_reached_mount) next_start_time = LocalTime::max();
+    }
+  }
+  spdlog::debug("{} probes have raised the kernel's size of file {} to {}, of {}", calls.size(),
+                handle.file_id, cached_size.value_or(0), range.end);
+  inode.kernel_size.finish_probe(probe, cached_size, /*holds_inode_lock=*/false);
 }
 
 Status begin_size_overwrite(const Request& request, FileId file_id, bool is_resize) {
@@ -213,18 +227,19 @@ bool finish_size_overwrite(const Request& request, const pb::Attributes& attribu
   if (!begin_reply(request)) return false;
   OpenFiles& open_files = request.get_file_system().open_files;
   if (const auto inode = open_files.find_inode(attributes.file_id())) {
-    if (const auto size = inode->kernel_size.get_exact_size()) {
-      record_growth(request, *inode, {*size, attributes.size()});
-    }
+    const auto size = inode->kernel_size.get_exact_size();
+    if (size && *size < attributes.size()) record_growth(request, *inode, *size);
   }
   open_files.record_overwrite(attributes.file_id(), attributes.size());
   return true;
 }
 
 bool record_size_extension(const Request& request, const FuseHandle& handle, uint64_t end) {
-  if (!begin_reply(request)) return false;
+  if (!begin_reply(request)) {
+    handle.inode->kernel_size.record_write({});
+    return false;
+  }
   handle.inode->kernel_size.extend_to(end, request.get_thread_id());
-  handle.inode->local_end.extend_to(end);
   return true;
 }
 

@@ -24,15 +24,10 @@ void start_size_barrier(const Request& request, FileId file_id);
 // the mount point is unreachable.
 Result<std::optional<uint64_t>> find_cached_size(const Request& request, FileId file_id,
                                                  const KernelSize& kernel_size);
-// Likewise, but only if that size is below the file's.
-Result<std::optional<uint64_t>> find_outdated_size(const Request& request, FileId file_id,
-                                                   KernelSize& kernel_size);
-
-// Call it before the reply that raises the kernel's size over `range`; see KernelSize::Growth.
-void record_growth(const Request& request, OpenInode& inode, ByteRange range);
-// For a read of the page in which `growth` starts. That page is locked, so a thread that has yet to
-// zero it comes to sleep in its call. One that keeps running has returned. May block.
-bool may_be_unfinished(const Request& request, FileId file_id, const KernelSize::Growth& growth);
+// For a page read that has found the file to have all bytes of `range`. Raises the kernel's size to
+// its end while the pages are locked. Gives up beside a local call that extends the file, during
+// which the kernel accepts no size.
+void raise_size_for_page_read(const Request& request, const FuseHandle& handle, ByteRange range);
 
 // Call it before fetching the attributes for a SETATTR or LINK reply.
 Status begin_size_overwrite(const Request& request, FileId file_id, bool is_resize);

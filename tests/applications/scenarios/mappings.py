@@ -12,6 +12,11 @@ from applications.system_calls import expect_error, open_descriptor
 PAGE_SIZE = mmap.PAGESIZE
 
 
+def pad_page(content):
+    """A partial last page would be written back before another machine changes it."""
+    return content.ljust(PAGE_SIZE, b".")
+
+
 def expect_lost_stores(descriptor, mapping):
     """Closes both arguments."""
     with expect_error(errno.EIO):
@@ -25,7 +30,7 @@ def expect_lost_stores(descriptor, mapping):
 def check_store_into_an_outdated_page_fails(first, second):
     """The kernel does not say whether the bytes that kept their value were stored."""
     for stored_bytes in [b"AAAACCCC", b"AAAAAAAA"]:
-        (first / "file").write_bytes(b"AAAAAAAA")
+        (first / "file").write_bytes(pad_page(b"AAAAAAAA"))
         descriptor = os.open(first / "file", os.O_RDWR)
         mapping = mmap.mmap(descriptor, 8)
         assert mapping[:] == b"AAAAAAAA"
@@ -33,23 +38,24 @@ def check_store_into_an_outdated_page_fails(first, second):
             os.write(writer, b"BBBBBBBB")
         mapping[:] = stored_bytes
         expect_lost_stores(descriptor, mapping)
-        assert (first / "file").read_bytes() == (second / "file").read_bytes() == b"BBBBBBBB"
+        for directory in (first, second):
+            assert (directory / "file").read_bytes() == pad_page(b"BBBBBBBB")
 
 
 def check_store_does_not_replace_a_later_uncommitted_write(first, second):
-    (first / "file").write_bytes(b"...")
+    (first / "file").write_bytes(pad_page(b"..."))
     descriptor = os.open(first / "file", os.O_RDWR)
     mapping = mmap.mmap(descriptor, 3)
     mapping[:] = b"old"
     with open_descriptor(second / "file") as writer:
         os.write(writer, b"NEW")
         expect_lost_stores(descriptor, mapping)
-    assert (second / "file").read_bytes() == b"NEW"
+    assert (second / "file").read_bytes() == pad_page(b"NEW")
 
 
 def check_lost_store_marks_the_file_as_incomplete(first, second):
     """A program that calls only munmap() gets no error."""
-    (first / "file").write_bytes(b"..")
+    (first / "file").write_bytes(pad_page(b".."))
     descriptor = os.open(first / "file", os.O_RDWR)
     with mmap.mmap(descriptor, 2) as mapping:
         mapping[0:1] = b"a"

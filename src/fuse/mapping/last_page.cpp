@@ -1,0 +1,189 @@
+#include "fuse/mapping/last_page.h"
+
+#include <spdlog/spdlog.h>
+
+#include "fuse/operations/operations.h"
+#include "fuse/size/size_update.h"
+
+namespace leasefs::fuse {
+namespace {
+
+using PinState = client::SizePin::State;
+
+// A page stays cached this long after its read, so that the faulting thread gets to use it.
+constexpr Duration kMinCacheDuration = 2ms;
+
+template <typename Function>
+void run_on_runtime(const Request& request, Function function) {
+  request.get_file_system().context.get_runtime().run_locked(function);
+}
+
+// Writes the protected page back and removes it from the kernel's cache.
+Task<> drop_last_page(FileSystem& file_system, FileId file_id, std::shared_ptr<OpenInode> inode,
+                      Duration timeout) {
+  if (!inode) co_return;
+  RealRuntime& runtime = file_system.context.get_runtime();
+  LastPage& page = inode->last_page;
+  const LocalTime deadline = runtime.get_time() + timeout;
+  while (page.read_count > 0 || runtime.get_time() < page.read_end_time + kMinCacheDuration) {
+    if (runtime.get_time() >= deadline) co_return;
+    co_await sleep_for(runtime, kMinCacheDuration / 2);
+  }
+  if (!page.offset || file_system.request_loop == nullptr) co_return;
+  const Promise<bool> drop = page.drop.emplace(runtime);
+  const auto invalidate = [&file_system, &runtime, file_id, offset = *page.offset, drop] {
+    invalidate_page(file_system, file_id, offset);
+    runtime.run_locked([&] { drop.set_value(true); });
+  };
+  if (!file_system.request_loop->start_job(invalidate)) co_return;
+  Future<bool> result = drop.get_future();
+  if (!co_await result.wait_until_ready(runtime, deadline - runtime.get_time())) {
+    spdlog::info("the last page of file {} stays cached after the recall of its pin", file_id);
+  }
+}
+
+// Keeps the pin on the handle that has it, because another one would recall it. Returns null after
+// a failure.
+Task<std::shared_ptr<const client::SizePin>> pin_file_size(FileSystem& file_system,
+                                                           std::shared_ptr<FuseHandle> handle,
+                                                           bool is_for_read) {
+  LastPage& page = handle->inode->last_page;
+  if (auto holder = page.pinned_size.holder.lock();
+      holder && holder->file && page.pinned_size.pin->state == PinState::kHeld) {
+    handle = std::move(holder);
+  }
+  const std::shared_ptr<client::File> file = handle->file;
+  if (!file) co_return nullptr;
+  client::SizePin::RecallHandler on_recall =
+      [&file_system, file_id = handle->file_id, inode = std::weak_ptr(handle->inode)](
+          Duration timeout) { return drop_last_page(file_system, file_id, inode.lock(), timeout); };
+  const auto pin = co_await file->pin_size(std::move(on_recall));
+  if (!pin) {
+    spdlog::info("cannot pin the size of file {}: {}", handle->file_id, pin.error().message);
+    co_return nullptr;
+  }
+  page.pinned_size = {*pin, handle};
+  if (is_for_read) ++page.read_count;
+  co_return *pin;
+}
+
+// The recall of the pin then no longer waits for the kernel to drop the page.
+void forget_cached_page(LastPage& page) {
+  page.offset.reset();
+  if (page.drop) std::exchange(page.drop, std::nullopt)->set_value(true);
+}
+
+Task<bool> confirm_pin(PinnedSize pinned_size) {
+  const std::shared_ptr<FuseHandle> holder = pinned_size.holder.lock();
+  const std::shared_ptr<client::File> file = holder ? holder->file : nullptr;
+  const bool is_synchronized = file && co_await file->sync();
+  co_return is_synchronized&& pinned_size.pin->state != PinState::kLost;
+}
+
+}  // namespace
+
+LastPageRead::LastPageRead(const Request& request, FuseHandle& handle, ByteRange range)
+    : request_(request), handle_(handle), range_(range) {
+  run_on_runtime(request, [&] {
+    LastPage& page = handle.inode->last_page;
+    previous_pin_ = page.pinned_size.pin;
+    // The invalidation may be waiting for this read, which would wait for the recall.
+    if (page.offset && range.overlaps({*page.offset, *page.offset + 1})) forget_cached_page(page);
+  });
+}
+
+LastPageRead::~LastPageRead() {
+  if (!pin_) return;
+  run_on_runtime(request_, [&] {
+    --handle_.inode->last_page.read_count;
+    handle_.inode->last_page.read_end_time =
+        request_.get_file_system().context.get_runtime().get_time();
+  });
+}
+
+bool LastPageRead::pin_size(uint64_t byte_count) {
+  if (byte_count % get_page_size() == 0) return false;
+  std::shared_ptr<FuseHandle> handle = handle_.shared_from_this();
+  if (!handle->allows_stores) {
+    const auto handles = list_mappable_handles(request_, handle_.file_id);
+    if (handles.empty()) return false;
+    handle = handles.front();
+  }
+  pin_ = request_.run_task(
+      pin_file_size(request_.get_file_system(), std::move(handle), /*is_for_read=*/true));
+  return pin_ && pin_ != previous_pin_;
+}
+
+void LastPageRead::finish_read(uint64_t byte_count) {
+  if (byte_count == 0) return;
+  OpenInode& inode = *handle_.inode;
+  const uint64_t end = range_.offset + byte_count;
+  if (pin_) {
+    run_on_runtime(request_,
+                   [&] { inode.last_page.offset = end - 1 - (end - 1) % get_page_size(); });
+  }
+  // Past the pinned size, only this machine's own calls have yet to raise the kernel's size.
+  const ByteRange range{range_.offset, pin_ ? std::min(end, pin_->size) : end};
+  if (range.is_empty()) return;
+  if (const auto offset = inode.size_replies.find_pending_offset(range)) {
+    spdlog::debug("a concurrent call may zero file {} from offset {}", handle_.file_id, *offset);
+    inode.page_digests.record_unprotected_tail(*offset);
+    // After fallocate() the kernel would keep the zeroed page.
+    std::ignore = request_.get_file_system().inode_barrier.start_invalidation(handle_.file_id);
+  } else {
+    raise_size_for_page_read(request_, handle_, range);
+  }
+}
+
+PinnedSize find_pinned_size(const Request& request, OpenInode& inode, uint64_t size) {
+  PinnedSize pinned_size;
+  run_on_runtime(request, [&] {
+    const auto& pin = inode.last_page.pinned_size.pin;
+    if (pin && (pin->state == PinState::kHeld || pin->state == PinState::kRecalled) &&
+        pin->size <= size) {
+      pinned_size = inode.last_page.pinned_size;
+    }
+  });
+  return pinned_size;
+}
+
+bool confirm_pinned_size(const Request& request, const PinnedSize& pinned_size) {
+  return pinned_size.pin && request.run_task(confirm_pin(pinned_size));
+}
+
+// Without a pin, a read of the page during the growth would be unprotected. A shared file without
+// cached pages takes that risk, so that its writers are not recalled.
+void pin_size_for_growth(const Request& request, FileId file_id, OpenInode& inode) {
+  const auto handles = list_mappable_handles(request, file_id);
+  if (handles.empty() || find_pinned_size(request, inode).pin) return;
+  bool is_only_writer = false;
+  run_on_runtime(request, [&] {
+    is_only_writer = handles.front()->file && handles.front()->file->is_only_writer();
+  });
+  if (!is_only_writer && !inode.has_cached_pages) return;
+  request.run_task(
+      pin_file_size(request.get_file_system(), handles.front(), /*is_for_read=*/false));
+}
+
+void record_growth(const Request& request, OpenInode& inode, uint64_t cached_size) {
+  if (cached_size % get_page_size() == 0 || !inode.may_allow_stores()) return;
+  inode.size_replies.add_reply(cached_size);
+  if (!find_pinned_size(request, inode, cached_size).pin) {
+    spdlog::debug("a growth may zero a cached page from offset {}", cached_size);
+    inode.page_digests.record_unprotected_tail(cached_size);
+  }
+}
+
+void abandon_last_page(const Request& request, OpenInode& inode) {
+  run_on_runtime(request, [&] { forget_cached_page(inode.last_page); });
+}
+
+void release_last_page(const Request& request, const FuseHandle& handle) {
+  if (!handle.allows_stores || !handle.inode->has_cached_pages || handle.inode->writer_count == 1 ||
+      find_pinned_size(request, *handle.inode).holder.lock().get() != &handle) {
+    return;
+  }
+  std::ignore = request.run_task(handle.file->return_layout(kWholeFile));
+}
+
+}  // namespace leasefs::fuse

@@ -1,0 +1,74 @@
+// The kernel discards the bytes of a cached page past its cached size: it ends a write-back there,
+// and zeroes them at a write-back and when the size changes. No request shows whether they held
+// stores.
+//
+// The rule: the kernel caches such a page only while no other handle can extend the file. A page
+// read pins the size and raises the kernel's size to it, and the page is written back and dropped
+// before the pin is released. Whatever the kernel discards was then stored past the end of the
+// file. If it may have discarded bytes without that protection, the write-back reports them as
+// lost. See journal/mapped-last-page.md.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "client/session/session.h"
+
+namespace leasefs::fuse {
+
+struct FuseHandle;
+struct OpenInode;
+class Request;
+
+struct PinnedSize {
+  std::shared_ptr<const client::SizePin> pin;
+  std::weak_ptr<FuseHandle> holder;
+};
+
+// Of one open file. Guarded by the client's runtime.
+struct LastPage {
+  PinnedSize pinned_size;
+  std::optional<uint64_t> offset;  // Of the cached page that the pin protects.
+  size_t read_count = 0;           // Of the running reads that depend on the pin.
+  LocalTime read_end_time;
+  std::optional<Promise<bool>> drop;  // Completes when that page has left the cache.
+};
+
+// Applies the rule to one read for the page cache of a file that may get stores.
+class LastPageRead {
+ public:
+  // Construct it before waiting for anything: the pages of `range` are locked and hold no data.
+  LastPageRead(const Request& request, FuseHandle& handle, ByteRange range);
+  LastPageRead(const LastPageRead&) = delete;
+  LastPageRead& operator=(const LastPageRead&) = delete;
+  ~LastPageRead();
+
+  // Call it after reading `byte_count` bytes. Returns true if they must be read again, because the
+  // size was not pinned before.
+  bool pin_size(uint64_t byte_count);
+  // Call it before the reply, with the final count.
+  void finish_read(uint64_t byte_count);
+
+ private:
+  const Request& request_;
+  FuseHandle& handle_;
+  const ByteRange range_;
+  std::shared_ptr<const client::SizePin> previous_pin_;
+  std::shared_ptr<const client::SizePin> pin_;  // Set while it counts in LastPage::read_count.
+};
+
+// Returns the pin if it is in effect, and no other handle has extended the file past `size`.
+PinnedSize find_pinned_size(const Request& request, OpenInode& inode, uint64_t size = kMaxFileSize);
+// Returns true if `pinned_size`, a result of find_pinned_size(), had not been revoked at that call.
+bool confirm_pinned_size(const Request& request, const PinnedSize& pinned_size);
+// Call it before this machine grows the file from a size within a page.
+void pin_size_for_growth(const Request& request, FileId file_id, OpenInode& inode);
+// Call it before the reply that raises the kernel's size from `cached_size`, by a resize or with
+// the attributes of a SETATTR or LINK reply.
+void record_growth(const Request& request, OpenInode& inode, uint64_t cached_size);
+// Call it once no store can be saved any more. The report of that loss may recall the pin.
+void abandon_last_page(const Request& request, OpenInode& inode);
+// Call it before `handle` closes, which ends its pin.
+void release_last_page(const Request& request, const FuseHandle& handle);
+
+}  // namespace leasefs::fuse
