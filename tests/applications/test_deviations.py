@@ -8,6 +8,7 @@ import errno
 import fcntl
 import mmap
 import os
+import select
 import signal
 import struct
 import subprocess
@@ -37,13 +38,18 @@ def mount_twice(cluster: Cluster) -> tuple[Path, Path]:
     return cluster.mount().path / "file", cluster.mount().path / "file"
 
 
-def test_syncfs_leaves_the_commit_to_the_mount(cluster: Cluster) -> None:
-    with start_interpreter(cluster.mount().path / "file") as writer:
+def test_syncfs_commits_only_if_the_kernel_passes_it(cluster: Cluster) -> None:
+    with start_interpreter(cluster.mount(name="mount").path / "file") as writer:
         execute_successfully(writer, "os.write(descriptor, b'head'); os.fsync(descriptor)")
+        log = cluster.get_client_log_path("mount").read_text()
+        is_passed = "with syncfs" in log and os.geteuid() == 0
         with pause_servers(cluster, "ds"):
-            execute_successfully(writer, "os.write(descriptor, b'tail')",
-                                 "call_libc('syncfs', descriptor)")
+            execute_successfully(writer, "os.write(descriptor, b'tail')")
+            send_line(writer, "call_libc('syncfs', descriptor)")
+            has_returned = bool(select.select([writer.stdout], [], [], 3 * CALL_START_DELAY)[0])
+            assert has_returned != is_passed
             assert cluster.run_json_command("stat", "/file")["size"] == 4
+        assert read_result(writer) == "ok"
         wait_until(lambda: cluster.run_json_command("stat", "/file")["size"] == 8,
                    "the mount has committed the write")
 

@@ -62,8 +62,11 @@ Status check_reading_open(const Request& request, const pb::Open::Request& messa
 Status check_direct_read(const Request& request, const FuseHandle& handle, size_t size,
                          const Result<uint64_t>& result) {
   const bool is_partial = result ? *result < size : result.error().code == ErrorCode::kDataLost;
+  // The least that a request holds if the kernel has split a call with a single buffer.
+  const size_t full_request_size =
+      (request.get_file_system().kernel_limits.request_page_count - 1) * get_page_size() + 1;
   // If a later request of the call fails, the kernel returns the count of the earlier ones.
-  if (!is_partial && size < kMinFullRequestSize) return {};
+  if (!is_partial && size < full_request_size) return {};
   if (!get_known_attributes(request, handle).is_incomplete()) return {};
   announce_blocking();
   const pid_t thread_id = request.get_thread_id();
@@ -79,7 +82,7 @@ Status check_direct_read(const Request& request, const FuseHandle& handle, size_
   return make_error(ErrorCode::kDataLost,
                     "netCDF file {} is incomplete, and netCDF would pad a short read of {} bytes "
                     "with zeros; its saved bytes can be read in calls below {} bytes",
-                    handle.file_id, size, kMinFullRequestSize);
+                    handle.file_id, size, full_request_size);
 }
 
 void signal_ignored_read_error(const Request& request) {

@@ -9,26 +9,14 @@
 
 #include "fuse/lifecycle/mount_point.h"
 #include "fuse/operations/operations.h"
-#include "fuse/requests/kernel_flags.h"
 
 namespace leasefs::fuse {
 namespace {
 
-// Read-ahead, write-back and releases in progress.
-constexpr unsigned kMaxBackgroundRequestCount = 256;
 constexpr Duration kConnectRetryDelay = 1s;
 
-void negotiate_features(void* /*user_data*/, fuse_conn_info* connection) {
-  connection->max_background = kMaxBackgroundRequestCount;
-  // The mount reads the flags of a write from its system call, which must therefore wait.
-  connection->want &= ~FUSE_CAP_ASYNC_DIO;
-  // The metadata server applies the umask, because a default ACL replaces it.
-  connection->want |= FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK;
-  extend_next_init_reply();
-}
-
 fuse_session* create_kernel_session(FileSystem& file_system, const MountOptions& options) {
-  fuse_lowlevel_ops operations{.init = negotiate_features};
+  fuse_lowlevel_ops operations{};
   add_name_operations(operations);
   add_attribute_operations(operations);
   add_directory_operations(operations);
@@ -100,7 +88,6 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
                       options.mount_point.native());
   };
   RETURN_IF_ERROR(attachment.attach_mount(mount_at));
-  RETURN_IF_ERROR(install_reply_hook(session));
   RETURN_IF_ERROR(file_system.crash_watchdog.start_process(fuse_session_fd(session)));
   // This sends no request, which nobody would serve yet.
   ASSIGN_OR_RETURN(const FileIdentity root, get_cached_identity(options.mount_point.c_str()));
@@ -115,7 +102,7 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
     runtime.run_locked([&] { count = file_system.session.count_transfers(); });
     return count;
   });
-  RequestLoop request_loop(session, runtime, interrupt_monitor);
+  RequestLoop request_loop(file_system, runtime, interrupt_monitor);
   file_system.request_loop = &request_loop;
   on_mounted();
   Status status = request_loop.run([&] {
@@ -163,6 +150,7 @@ Status select_subdirectory(FileSystem& file_system, const std::string& path) {
 
 Status run_mount(const MountOptions& options, const std::function<void()>& on_mounted) {
   ASSIGN_OR_RETURN(auto config, client::load_client_config(options.config_path));
+  ASSIGN_OR_RETURN(const KernelLimits kernel_limits, read_kernel_limits());
   MountOptions resolved_options = options;  // The daemon leaves its working directory.
   ASSIGN_OR_RETURN(resolved_options.mount_point, resolve_mount_point(options.mount_point));
   config.session.job.clear();  // Each request names that of its caller.
@@ -177,7 +165,7 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
   context.run_task(session->connect_to_data_servers());
 
   FileSystem file_system{context, *session, InodeBarrier(resolved_options.mount_point),
-                         PathPrefetcher(resolved_options.mount_point)};
+                         PathPrefetcher(resolved_options.mount_point), kernel_limits};
   Status status = select_subdirectory(file_system, options.subdirectory);
   if (status) status = serve_kernel(file_system, resolved_options, operation_timeout, on_mounted);
   enable_timeouts(file_system);

@@ -11,7 +11,7 @@
 #include "fuse/operations/operations.h"
 #include "fuse/process/process_inspection.h"
 #include "fuse/process/process_state.h"
-#include "fuse/requests/kernel_flags.h"
+#include "fuse/requests/kernel_connection.h"
 #include "fuse/size/size_update.h"
 
 namespace leasefs::fuse {
@@ -106,7 +106,6 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
   }
   if (handle.is_writable) handle.inode->kernel_size.allow_writes();
   info.fh = reinterpret_cast<uintptr_t>(&handle);
-  info.direct_io = 1;
   return attributes;
 }
 
@@ -151,8 +150,8 @@ Status open_file(const Request& request, fuse_ino_t inode, fuse_file_info* info)
       handle->is_executing = false;
     }
   }
-  extend_next_open_reply();
-  if (fuse_reply_open(request.get_raw(), info) != 0) discard_handle(file_system, get_handle(info));
+  if (reply_to_open(request.get_raw(), info->fh) != 0)
+    discard_handle(file_system, get_handle(info));
   return {};
 }
 
@@ -181,9 +180,8 @@ Status create_file(const Request& request, fuse_ino_t parent, const char* name, 
   // A permission check of the file follows, as after a lookup.
   request.store_lookup(attributes);
   const fuse_entry_param entry = make_entry(attributes);
-  extend_next_open_reply();
   request.get_file_system().access_proofs.add_reference(attributes);
-  if (fuse_reply_create(request.get_raw(), &entry, info) != 0) {
+  if (reply_to_create(request.get_raw(), entry, info->fh) != 0) {
     discard_handle(request.get_file_system(), get_handle(info));
   }
   return {};

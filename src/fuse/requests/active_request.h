@@ -15,8 +15,6 @@
 namespace leasefs::fuse {
 
 inline constexpr int kOpenForExecution = 0x20;  // The kernel's __FMODE_EXEC.
-// The least that a request holds if the kernel has split a call with a single buffer.
-inline constexpr size_t kMinFullRequestSize = 255 * 4096 + 1;
 
 // A request is *abandoned* when the kernel has got an error for it although its handler still runs;
 // see interrupt_monitor.h. The kernel rejects that handler's own reply.

@@ -22,6 +22,7 @@
 #include "fuse/operations/open_files.h"
 #include "fuse/process/job_cache.h"
 #include "fuse/requests/active_request.h"
+#include "fuse/requests/kernel_limits.h"
 #include "fuse/requests/next_request_cache.h"
 #include "fuse/requests/request_loop.h"
 #include "fuse/size/inode_barrier.h"
@@ -41,6 +42,7 @@ struct FileSystem {
   client::Session& session;
   InodeBarrier inode_barrier;
   PathPrefetcher path_prefetcher;
+  KernelLimits kernel_limits;
   fuse_session* kernel_session = nullptr;
   RequestLoop* request_loop = nullptr;
   OpenFiles open_files;

@@ -8,6 +8,9 @@
 
 #include <csignal>
 
+#include "fuse/requests/kernel_connection.h"
+#include "fuse/requests/request.h"
+
 namespace leasefs::fuse {
 namespace {
 
@@ -27,9 +30,10 @@ constexpr Duration kStallTimeout = 5s;
 
 }  // namespace
 
-RequestLoop::RequestLoop(fuse_session* session, const Runtime& runtime,
+RequestLoop::RequestLoop(FileSystem& file_system, const Runtime& runtime,
                          InterruptMonitor& interrupt_monitor)
-    : session_(session),
+    : file_system_(file_system),
+      session_(file_system.kernel_session),
       runtime_(runtime),
       interrupt_monitor_(interrupt_monitor),
       stop_event_(eventfd(0, EFD_CLOEXEC)) {}
@@ -92,13 +96,15 @@ bool RequestLoop::start_job(std::function<void()> job) {
 
 void RequestLoop::run_worker() {
   prctl(PR_SET_TIMERSLACK, 1);  // The default of 50 us is as long as most deferrals.
-  fuse_buf buffer{};
+  // Uninitialized, so that only the pages in use take memory.
+  const auto memory = std::make_unique_for_overwrite<char[]>(get_max_request_size());
+  const std::span buffer(memory.get(), get_max_request_size());
   std::optional<LocalTime> busy_since;
   LocalTime busy_poll_end;
   LocalTime contention_end;
   while (true) {
     send_due_replies();
-    const int size = fuse_session_receive_buf(session_, &buffer);
+    const int size = receive_request(file_system_, buffer);
     if (size == -EAGAIN || size == -EINTR) {
       busy_since.reset();
       if (const LocalTime now = runtime_.get_time(); now < busy_poll_end && now >= contention_end) {
@@ -124,7 +130,7 @@ void RequestLoop::run_worker() {
       const MutexLock lock(mutex_);
       if (polling_count_ == 0) add_reader();
     }
-    if (!serve_request(buffer, size)) {
+    if (!serve_request(buffer.first(size))) {
       busy_poll_end = now + kBusyPollDuration;
     } else {
       busy_since.reset();
@@ -132,7 +138,6 @@ void RequestLoop::run_worker() {
       ++reader_count_;
     }
   }
-  std::free(buffer.mem);
   record_thread_exit();
 }
 
@@ -141,8 +146,8 @@ void RequestLoop::record_thread_exit() {
   if (--thread_count_ == 0) thread_exited_.notify_one();
 }
 
-bool RequestLoop::serve_request(const fuse_buf& buffer, size_t size) {
-  ActiveRequest request({static_cast<const char*>(buffer.mem), size});
+bool RequestLoop::serve_request(std::span<char> message) {
+  ActiveRequest request(message);
   bool has_blocked = false;
   Callback on_blocking = [&] {
     if (std::exchange(has_blocked, true)) return;
@@ -151,7 +156,7 @@ bool RequestLoop::serve_request(const fuse_buf& buffer, size_t size) {
   };
   set_blocking_hook(&on_blocking);
   interrupt_monitor_.admit_request(request);
-  fuse_session_process_buf(session_, &buffer);
+  process_request(file_system_, message);
   set_blocking_hook(nullptr);
   if (has_blocked) interrupt_monitor_.remove_blocked_request(request);
   return has_blocked;

@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <functional>
 #include <map>
+#include <span>
 
 #include "common/mutex.h"
 #include "common/real_runtime.h"
@@ -14,13 +15,15 @@
 
 namespace leasefs::fuse {
 
+struct FileSystem;
+
 // One thread, the *reader*, serves request after request without a context switch. It hands that
 // role to another thread before a handler blocks, which the handler must announce with
 // announce_blocking() unless it waits for a task. A backlog adds readers, and they park again when
 // it has ended. The number of blocked handlers has no limit.
 class RequestLoop {
  public:
-  RequestLoop(fuse_session* session, const Runtime& runtime, InterruptMonitor& interrupt_monitor);
+  RequestLoop(FileSystem& file_system, const Runtime& runtime, InterruptMonitor& interrupt_monitor);
 
   // Returns when the file system is unmounted or fuse_session_exit() has been called by a signal
   // handler, and every handler has returned. Calls `on_stall` if that takes long: a handler may be
@@ -41,7 +44,7 @@ class RequestLoop {
   void run_worker();
   void record_thread_exit();
   // Returns true if the handler has blocked, so that the calling thread is no reader.
-  bool serve_request(const fuse_buf& buffer, size_t size);
+  bool serve_request(std::span<char> message);
   void send_due_replies();
   // Returns false if the calling thread, which is then no reader, should exit.
   bool wait_for_work();
@@ -49,6 +52,7 @@ class RequestLoop {
   void stop(Status status);
   void add_reader() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
+  FileSystem& file_system_;
   fuse_session* session_;
   const Runtime& runtime_;
   InterruptMonitor& interrupt_monitor_;

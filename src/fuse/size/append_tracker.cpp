@@ -3,12 +3,6 @@
 #include <atomic>
 
 namespace leasefs::fuse {
-namespace {
-
-// The kernel ends a request after 256 pages, and each buffer of a writev() takes at least one.
-constexpr size_t kMinSplitRequestSize = 256;
-
-}  // namespace
 
 struct AppendTracker::Sequence {
   uint64_t caller = 0;
@@ -19,6 +13,7 @@ struct AppendTracker::Sequence {
 };
 
 client::AppendOptions AppendTracker::begin_request(uint64_t caller, ByteRange kernel_range,
+                                                   size_t request_page_count,
                                                    std::function<void()> start_barrier) {
   const MutexLock lock(mutex_);
   client::AppendOptions options;
@@ -27,7 +22,8 @@ client::AppendOptions AppendTracker::begin_request(uint64_t caller, ByteRange ke
   } else {
     sequence_.reset();
   }
-  if (kernel_range.end - kernel_range.offset < kMinSplitRequestSize) {
+  // Each buffer of a writev() takes at least one page of the request.
+  if (kernel_range.end - kernel_range.offset < request_page_count) {
     if (sequence_) sequence_->is_last_request = true;
     return options;
   }

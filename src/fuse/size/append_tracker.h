@@ -17,7 +17,9 @@ class AppendTracker {
  public:
   // Call it for each request. Returns the options that keep the request's call contiguous. If a
   // recall waits for the call, they invoke `start_barrier`, which must lead to end_call().
+  // See KernelLimits for `request_page_count`.
   client::AppendOptions begin_request(uint64_t caller, ByteRange kernel_range,
+                                      size_t request_page_count,
                                       std::function<void()> start_barrier);
   // Call it once the request's bytes are appended, with the offset at which they end.
   void finish_request(uint64_t end);
