@@ -112,7 +112,7 @@ def test_child_with_a_mapping_replaces_no_file_after_a_forced_unmount(start_clus
 
 
 @pytest.mark.parametrize("is_concurrent", [False, True])
-def test_writes_that_two_handles_repeat_allow_the_rename(cluster, is_concurrent: bool) -> None:
+def test_rewrite_by_two_handles_allows_the_rename(cluster, is_concurrent: bool) -> None:
     client = cluster.start_client()
     client.write_file("/state", b"old")
     client.write_file("/new", b"saved", offset=8)
@@ -124,9 +124,9 @@ def test_writes_that_two_handles_repeat_allow_the_rename(cluster, is_concurrent:
     with client.open_file("/new", "w") as file:
         file.write(0, b"head")
         if is_concurrent:
-            client.write_file("/new", b"tail", offset=4)
+            client.write_file("/new", b"tailsaved", offset=4)
     if not is_concurrent:
-        client.write_file("/new", b"tail", offset=4)
+        client.write_file("/new", b"tailsaved", offset=4)
     with contextlib.suppress(ClientError):
         client.rename_file("/new", "/state")
     assert client.read_file("/state") == b"headtailsaved"
@@ -134,8 +134,8 @@ def test_writes_that_two_handles_repeat_allow_the_rename(cluster, is_concurrent:
 
 @pytest.mark.parametrize("row_count", [6, 1500])
 @pytest.mark.parametrize("last_handle_action", ["commit", "abort", "duplicate"])
-def test_concurrent_handles_must_commit_every_lost_row(cluster, row_count: int,
-                                                       last_handle_action: str) -> None:
+def test_concurrent_handles_must_commit_every_row(cluster, row_count: int,
+                                                  last_handle_action: str) -> None:
     client = cluster.start_client()
     client.write_file("/state", b"old")
     client.write_file("/new", b"o" * 2 * row_count)
@@ -149,7 +149,7 @@ def test_concurrent_handles_must_commit_every_lost_row(cluster, row_count: int,
     files = [client.open_file("/new", "w") for _ in range(3)]
     for file, first_row in zip(files, [0, 1, 1 if last_handle_action == "duplicate" else 2]):
         for offset in offsets[first_row::3]:
-            file.write(offset, b"N")
+            file.write(offset, b"No")
     files[0].close()
     files[1].close()
     (files[2].abort if last_handle_action == "abort" else files[2].close)()

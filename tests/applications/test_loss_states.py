@@ -1,4 +1,4 @@
-"""What sets is_incomplete and may_be_incomplete on a mount, what they refuse, and what ends them."""
+"""What sets is_incomplete and may_be_incomplete on a mount, what they refuse, and their end."""
 
 import errno
 import os

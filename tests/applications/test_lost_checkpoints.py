@@ -130,12 +130,14 @@ def test_late_mark_spares_a_rewritten_file(machines: Machines) -> None:
     assert not get_attributes(machines, "new")["is_incomplete"]
 
 
-def test_late_mark_spares_truncated_bytes(machines: Machines) -> None:
+@pytest.mark.parametrize("size", [0, 2])
+def test_late_mark_spares_only_an_emptied_file(machines: Machines, size: int) -> None:
     path = machines.paths[1] / "new"
     with interrupt_writer(machines, signal.SIGSTOP, offset=4):
-        os.truncate(path, 2)
+        os.truncate(path, size)
         write_bytes_at(path, 10, b"tail")
-    assert path.read_bytes() == bytes(10) + b"tail"
+    with expect_error(errno.EIO) if size else contextlib.nullcontext():
+        assert path.read_bytes() == bytes(10) + b"tail"
 
 
 @needs_shared_mappings

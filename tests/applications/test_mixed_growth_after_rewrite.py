@@ -1,4 +1,4 @@
-"""Writes that continue a complete rewrite without a hole must not restore an unreported loss."""
+"""Appends and writes that continue a full rewrite must leave no hole."""
 
 from collections.abc import Callable
 
@@ -38,7 +38,7 @@ def test_append_and_write_in_one_commit_continue_a_rewrite(machines: Machines,
     (4, [None, 9], b"old"),
     (4, [None, 4, 4, 12, None], b"old"),  # The overwrites are as long as the hole.
     (8, [None, 12], b"old"),
-    (4, [None, *range(9, 1500, 5)], b"old"),  # More ranges than the client tracks exactly.
+    (4, [None, *range(9, 1500, 5)], b"old"),
 ], ids=["dense", "hole", "overwrites", "growing_truncate", "many_holes"])
 def test_mixed_commit_continues_a_rewrite_only_without_a_hole(
         machines: Machines, size: int, offsets: list[int | None], expected: bytes) -> None:

@@ -69,9 +69,7 @@ def test_collective_write_of_other_blocks_preserves_the_mark_of_a_refused_write(
         assert stale_byte_count == 0
 
 
-@pytest.mark.parametrize("is_full", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError,
-    reason="ompio ignores the failed write() of its shared file pointer"))])
+@pytest.mark.parametrize("is_full", [False, True])
 def test_next_shared_write_preserves_the_mark_of_a_refused_one(
         start_cluster: Callable[..., Cluster], program: Path, is_full: bool) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1, capacity="64M")

@@ -1,5 +1,6 @@
-"""Only the failed calls of ompio have later effects, and a program can repair a failed write."""
+"""The later effects of the failed calls of an MPI rank, and how a program repairs a write."""
 
+import contextlib
 import errno
 import os
 import signal
@@ -179,28 +180,29 @@ def test_refused_collective_write_blocks_the_rotation(
 
 
 @pytest.mark.parametrize("command,byte_count", [("write", WRITE_BYTES), ("truncate", 0)])
-def test_repetition_or_truncate_repairs_a_refused_write(
+def test_truncate_but_no_repetition_repairs_a_refused_write(
         quota_cluster: Cluster, program: Path, command: str, byte_count: int) -> None:
     job = Job(quota_cluster, program)
     for _ in range(2):
         assert job.run_command("write", WRITE_BYTES) in range(WRITE_BYTES)
     set_quota(quota_cluster, 10 * WRITE_BYTES)
     assert job.run_command(command, byte_count) == byte_count
-    assert job.run_command("read", WRITE_BYTES + 1) == byte_count
-    assert job.run_command("sync") == 0
+    assert job.run_command("sync") == (-1 if byte_count else 0)
     assert job.wait_for_exit() == 0
     assert job.path.read_bytes() == b"x" * byte_count
-    job.rotate_checkpoint()
+    with expect_error(errno.EIO) if byte_count else contextlib.nullcontext():
+        job.rotate_checkpoint()
 
 
 @pytest.mark.parametrize("library,command", [("romio321", "write"), ("ompio", "pwrite")])
-def test_refused_write_that_the_program_sees_has_no_later_effect(
+def test_refused_write_of_a_rank_blocks_the_rotation_whichever_code_has_made_it(
         quota_cluster: Cluster, program: Path, library: str, command: str) -> None:
     job = Job(quota_cluster, program, library)
     assert job.run_command(command, WRITE_BYTES) in range(-1, WRITE_BYTES)
-    assert job.run_command("sync") == 0
+    assert job.run_command("sync") == (-1 if command == "write" else 0)  # Another descriptor.
     assert job.wait_for_exit() == 0
-    job.rotate_checkpoint()
+    with expect_error(errno.EIO):
+        job.rotate_checkpoint()
 
 
 @pytest.mark.parametrize("launcher", [[], pytest.param(UNTRACING_LAUNCHER, marks=needs_root)],
@@ -214,13 +216,11 @@ def test_call_during_an_outage_succeeds(
     job.rotate_checkpoint()
 
 
-@pytest.mark.parametrize("command,expected_result,expected_status",
-                         [("read", None, 128 + signal.SIGBUS), ("pread", -1, 0)])
-def test_failed_read_terminates_the_job_only_if_ompio_has_made_it(
-        outage_cluster: Cluster, program: Path, command: str, expected_result: int | None,
-        expected_status: int) -> None:
+@pytest.mark.parametrize("command", ["read", "pread"])
+def test_failed_read_terminates_the_job(outage_cluster: Cluster, program: Path,
+                                        command: str) -> None:
     job, result = read_lost_data(outage_cluster, program, command)
-    assert (result, job.wait_for_exit()) == (expected_result, expected_status)
+    assert (result, job.wait_for_exit()) == (None, 128 + signal.SIGBUS)
 
 
 @pytest.mark.parametrize("command", ["read", "write"])
@@ -240,8 +240,6 @@ def test_caught_signal_does_not_end_a_call_of_ompio(
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="without the stack, a read of ompio equals one whose caller sees errors")
 def test_failed_read_of_an_untraced_rank_terminates_the_job(
         outage_cluster: Cluster, program: Path) -> None:
     job, _ = read_lost_data(outage_cluster, program, "read", launcher=UNTRACING_LAUNCHER)

@@ -12,9 +12,6 @@ from support.cluster import Cluster
 
 BLOCK_SIZE = MIB // 2
 BLOCK_COUNT = 6
-UNMARKED_BLOCKS = pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="ompio skips the system calls after a failed one, so their ranges get no mark")
 ADDITIONAL_COMMANDS = r"""
     if (!strcmp(name, "set_view")) {
       MPI_Datatype blocks;
@@ -59,8 +56,7 @@ def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
 
 
 @pytest.mark.parametrize("command,quota_mib", [
-    ("write", 100), ("iwrite", 1), pytest.param("write_all", 1, marks=UNMARKED_BLOCKS),
-    pytest.param("write", 1, marks=UNMARKED_BLOCKS)])
+    ("write", 100), ("iwrite", 1), ("write_all", 1), ("write", 1)])
 def test_no_block_of_a_failed_strided_write_reads_as_zero(
         cluster: Cluster, program: Path, command: str, quota_mib: int) -> None:
     set_quota(cluster, quota_mib * MIB)

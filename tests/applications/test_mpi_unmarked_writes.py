@@ -1,9 +1,8 @@
-"""Failed calls in an Open MPI rank for which the mount marks too little, or too much."""
+"""The writes of an Open MPI rank that a lost lock or a quota refuses."""
 
 import contextlib
 import errno
 import os
-import signal
 import subprocess
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -18,7 +17,6 @@ from support.processes import pause_process, wait_until
 
 LEASE_SECONDS = 2
 JOB_TIMEOUT_SECONDS = 60
-LINE_CAPACITIES = range(512, 2049, 16)
 # Runs each input line "COMMAND OFFSET BYTE_COUNT" on the file "new". Prints -1 for an error.
 PROGRAM = r"""
 #include <fcntl.h>
@@ -161,8 +159,8 @@ def test_ompio_write_after_a_lost_lock_is_saved_or_blocks_the_rotation(
 
 
 @pytest.mark.parametrize("library,command,byte_count,expected_outcome", [
-    ("ompio", "write", 8, (None, 128 + signal.SIGBUS)),
-    ("ompio", "write_all", 5 * MIB, (None, 128 + signal.SIGBUS)),
+    ("ompio", "write", 8, (0, 0)),
+    ("ompio", "write_all", 5 * MIB, (0, 0)),
     ("ompio", "write_log", 512, (-1, 0)),
     ("romio321", "write", 8, (-1, 0))])
 def test_write_after_a_lost_lock_fails_and_preserves_the_file_of_the_next_holder(
@@ -179,7 +177,7 @@ def test_write_after_a_lost_lock_fails_and_preserves_the_file_of_the_next_holder
     assert rotate_checkpoint(other_directory) == b"next"
 
 
-def test_ompio_write_after_the_release_of_a_lost_lock_terminates_the_job(
+def test_ompio_write_after_the_release_of_a_lost_lock_marks_the_file(
         cluster: Cluster, program: Path) -> None:
     mount = cluster.mount()
     job = Job(cluster, program, mount.path)
@@ -188,7 +186,9 @@ def test_ompio_write_after_the_release_of_a_lost_lock_terminates_the_job(
     with pause_process(mount.process.pid):
         wait_until(lambda: get_attributes(cluster)["may_be_incomplete"], "the mount's lease ends")
     job.run_command("unlock")
-    assert (job.run_command("write", 4, 4), job.wait_for_exit()) == (None, 128 + signal.SIGBUS)
+    job.run_command("write", 4, 4)
+    job.wait_for_exit()
+    assert get_attributes(cluster)["is_incomplete"]
 
 
 @pytest.mark.parametrize("command", ["write", "write_rows"])
@@ -206,35 +206,3 @@ def test_no_byte_of_a_failed_ompio_write_reads_as_zero(
     zero_offsets = [offset for offset in range(0, 7 * MIB, MIB // 2)
                     if 0 in read_readable_bytes(directory / "new", offset)]
     assert not zero_offsets
-
-
-@pytest.mark.parametrize("library", ["romio321", "ompio"])
-def test_refused_posix_write_of_a_rank_has_no_effect(
-        cluster: Cluster, program: Path, library: str) -> None:
-    directory = cluster.mount().path
-    (directory / "log").write_bytes(b"old\n")
-    job = Job(cluster, program, directory, library=library)
-    job.run_command("write", 0, 4096)
-    job.run_command("sync")
-    set_quota(cluster, 4096)
-    for line_capacity in LINE_CAPACITIES:
-        job.run_command("write", 0, 8)
-        if job.run_command("write_log", 0, line_capacity) != -1:
-            raise RuntimeError("the quota has not refused the write that extends the log")
-    job.wait_for_exit()
-    assert not cluster.run_json_command("stat", "/log")["is_incomplete"]
-
-
-@pytest.mark.parametrize("library", ["romio321", "ompio"])
-def test_failed_posix_read_of_a_rank_raises_no_signal(
-        cluster: Cluster, program: Path, library: str) -> None:
-    directory = cluster.mount().path
-    (directory / "log").write_bytes(b"old\n")
-    (directory / "new").write_bytes(b"old\n")
-    job = Job(cluster, program, directory, library=library)
-    job.run_command("read", 0, 4)
-    for node in cluster.list_nodes("ds"):
-        cluster.wipe_disk(node)
-    cluster.start_nodes(cluster.list_nodes("ds"))
-    result = job.run_command("read_log", 0, 1024)
-    assert (result, job.wait_for_exit()) == (-1, 0)

@@ -37,10 +37,6 @@ LAUNCHER = ["env", "ASAN_OPTIONS=detect_leaks=0"]
 RELEASE_DELAY_SECONDS = 1
 
 
-def make_expected_failure(reason: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 def compile_program(output_directory: Path, source: str, options: Sequence[str] = ()) -> Path:
     path = output_directory / "commands"
     subprocess.run(["mpicc", *options, "-x", "c", "-", "-o", path], input=source, text=True,
@@ -69,7 +65,7 @@ def test_mpi_read_after_the_exit_of_the_mount_is_correct_or_fails(
 
 
 @pytest.mark.parametrize("signal_name", ["SIGKILL", "SIGTERM"])
-def test_exit_of_the_mount_terminates_only_ranks_that_can_read_through_ompio(
+def test_exit_of_the_mount_terminates_only_ranks_that_can_read(
         cluster: Cluster, tmp_path: Path, signal_name: str) -> None:
     cluster.start_client().write_file("/new", b"a" * MIB)
     mount, other_mount = cluster.mount(), cluster.mount()
@@ -84,7 +80,8 @@ def test_exit_of_the_mount_terminates_only_ranks_that_can_read_through_ompio(
     time.sleep(RELEASE_DELAY_SECONDS)
     mount.process.send_signal(signal.Signals[signal_name])
     mount.process.wait(60)
-    assert jobs.pop("reading").process.wait(60) == 128 + signal.SIGKILL
+    for name in ("reading", "romio"):
+        assert jobs.pop(name).process.wait(60) == 128 + signal.SIGKILL
     for name, job in jobs.items():
         assert job.run_command("count_bytes", ord("x"), 4) == 4, name
         job.wait_for_exit()
@@ -92,10 +89,8 @@ def test_exit_of_the_mount_terminates_only_ranks_that_can_read_through_ompio(
 
 @pytest.mark.parametrize("source,options", [
     pytest.param(PROGRAM, [], id="plain"),
-    pytest.param(PROGRAM, ["-fsanitize=address"], id="sanitizer", marks=make_expected_failure(
-        "the interceptor's frame exceeds the 256 bytes of the stack that the mount inspects")),
-    pytest.param(INTERPOSER + PROGRAM, [], id="linked_interposer", marks=make_expected_failure(
-        "a caller of the C library in the executable excludes ompio"))])
+    pytest.param(PROGRAM, ["-fsanitize=address"], id="sanitizer"),
+    pytest.param(INTERPOSER + PROGRAM, [], id="linked_interposer")])
 def test_refused_write_of_an_instrumented_program_blocks_the_rotation(
         cluster: Cluster, tmp_path: Path, source: str, options: list[str]) -> None:
     directory = cluster.mount().path
@@ -121,8 +116,7 @@ def test_refused_ompio_overwrite_does_not_read_as_the_older_bytes(
         assert read_readable_bytes(directory / "new", MIB - 4) in (b"xxxx", b"")
 
 
-@pytest.mark.parametrize("command", ["write", "write_rows", pytest.param(
-    "write_all", marks=make_expected_failure("a thread of POSIX aio may serve another caller"))])
+@pytest.mark.parametrize("command", ["write", "write_rows", "write_all"])
 def test_refused_ompio_overwrite_hides_only_its_range_until_the_loss_is_accepted(
         cluster: Cluster, tmp_path: Path, command: str) -> None:
     directory, other_path = cluster.mount().path, cluster.mount().path / "new"

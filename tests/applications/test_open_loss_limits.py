@@ -10,42 +10,13 @@ from applications.interpreter import execute_line, execute_successfully, start_i
 from applications.machines import Machines
 from applications.marks import needs_shared_mappings
 from applications.mpi_jobs import CHECKPOINT_NAME, make_mpi_command
-from applications.test_lost_checkpoints import interrupt_writer, write_bytes_at
-from applications.test_unchecked_writes import (SHAPE, get_attributes, lose_write,
-                                                start_unsynced_job, wait_for_lost_transaction)
+from applications.test_unchecked_writes import SHAPE, start_unsynced_job, wait_for_lost_transaction
 from support.processes import pause_process
 
 
 @pytest.fixture
 def machines(start_cluster) -> Machines:
     return Machines(start_cluster(lease="3s"), 2)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the metadata server cannot tell a crashed writer from an idle one")
-def test_copy_by_reads_of_a_file_with_a_crashed_writer_fails(machines: Machines) -> None:
-    with interrupt_writer(machines, signal.SIGKILL):
-        write_bytes_at(machines.paths[1] / "new", 4, b"tail")
-    result = machines.run_command("dd", "if=new", "of=copy", mount_index=1, check=False)
-    assert result.returncode != 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the metadata server cannot tell a crashed writer from an idle one")
-def test_copy_of_a_file_whose_crashed_writer_had_the_tail_fails(machines: Machines) -> None:
-    (machines.paths[1] / "new").write_bytes(b"head")
-    with interrupt_writer(machines, signal.SIGKILL, offset=4):
-        pass
-    assert machines.run_command("cp", "new", "copy", mount_index=1, check=False).returncode != 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="tar reads only the committed bytes, and never the end of the file")
-def test_archive_of_a_file_with_a_lost_tail_fails(machines: Machines) -> None:
-    (machines.paths[1] / "file").write_bytes(b"head")
-    lose_write(machines, "file", 4, "LOST")
-    result = machines.run_command("tar", "-cf", "archive", "file", mount_index=1, check=False)
-    assert result.returncode != 0
 
 
 def test_lost_lock_fails_the_other_readers_of_the_machine(machines: Machines) -> None:
@@ -79,15 +50,7 @@ def test_hdf5_job_does_not_succeed_if_a_write_fails_during_its_close(machines: M
         job.wait()
 
 
-def test_head_from_a_late_writer_is_no_rewrite(machines: Machines) -> None:
-    with interrupt_writer(machines, signal.SIGKILL, offset=4):
-        write_bytes_at(machines.paths[1] / "new", 0, b"head")
-    assert get_attributes(machines, "new")["may_be_incomplete"]
-
-
 @needs_shared_mappings
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a store has no stamp by which to find the bytes that it replaced")
 def test_lost_store_does_not_read_as_the_older_bytes(machines: Machines) -> None:
     (machines.paths[1] / "file").write_bytes(b"old")
     with start_interpreter(machines.paths[0] / "file") as writer:

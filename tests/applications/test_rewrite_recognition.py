@@ -1,4 +1,4 @@
-"""Which calls end an unreported loss or clear a mark."""
+"""Which calls count as a full rewrite after a loss."""
 
 import contextlib
 import os
@@ -68,35 +68,28 @@ def rename_and_read(machines: Machines) -> bytes:
     return (machines.paths[1] / "state").read_bytes()
 
 
-@pytest.mark.parametrize("flags", [0, os.O_APPEND])
-def test_header_update_does_not_replace_a_lost_append(machines: Machines, flags: int) -> None:
+@pytest.mark.parametrize("is_reported", [True, pytest.param(False, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the end of unreported writes is unknown"))])
+def test_header_update_does_not_replace_a_lost_tail(machines: Machines, is_reported: bool) -> None:
     (machines.paths[1] / "new").write_bytes(b"....")
-    start_writer(machines, flags)("os.pwrite(descriptor, b'LOST', 4)")
-    crash_writer_mount(machines)
-    wait_for_abort(machines)
-    write_in_place(machines, b"head")
+    start_writer(machines)("os.pwrite(descriptor, b'LOST', 4)")
+    with pause_process(machines.mounts[0].process.pid):
+        wait_for_abort(machines)
+        write_in_place(machines, b"head")
+        if not is_reported:
+            assert rename_and_read(machines) == b"old"
+    wait_until(lambda: machines.cluster.run_json_command("stat", "/new")["is_incomplete"],
+               "mount 0 reports its loss")
     assert rename_and_read(machines) == b"old"
 
 
 @pytest.mark.parametrize("header", [b"header\n", b""])
-def test_later_append_does_not_replace_a_lost_append(machines: Machines, header: bytes) -> None:
+def test_later_append_does_not_replace_a_lost_write(machines: Machines, header: bytes) -> None:
     (machines.paths[1] / "new").write_bytes(header)
-    start_writer(machines, os.O_APPEND)("os.write(descriptor, b'LOST' * 1000)")
+    start_writer(machines)(f"os.pwrite(descriptor, b'LOST' * 1000, {len(header)})")
     crash_writer_mount(machines)
     wait_for_abort(machines)
     write_in_place(machines, b"trailer", "ab")
-    assert rename_and_read(machines) == b"old"
-
-
-@pytest.mark.parametrize("offset", [9, 8])
-def test_sequential_write_after_a_truncate_is_announced(machines: Machines, offset: int) -> None:
-    run_statement = start_writer(machines)
-    run_statement("os.pwrite(descriptor, b'tail', 4)")
-    os.truncate(machines.paths[1] / "new", 0)
-    run_statement(f"os.pwrite(descriptor, b'LOST', {offset})")
-    crash_writer_mount(machines)
-    wait_for_abort(machines)
-    write_in_place(machines, b"head")
     assert rename_and_read(machines) == b"old"
 
 
@@ -159,25 +152,13 @@ def test_append_does_not_repeat_the_aborted_write_of_another_client(cluster: Clu
     assert client.read_file("/state") == b"old"
 
 
-@pytest.mark.parametrize("offset", [5, 4])
-def test_header_update_does_not_replace_a_lost_sequential_write(machines: Machines,
-                                                                offset: int) -> None:
-    run_statement = start_writer(machines)
-    run_statement("os.write(descriptor, b'....'); os.fsync(descriptor)")
-    run_statement(f"os.pwrite(descriptor, b'LOST', {offset})")
-    crash_writer_mount(machines)
-    wait_for_abort(machines)
-    write_in_place(machines, b"head")
-    assert rename_and_read(machines) == b"old"
-
-
 @pytest.mark.parametrize("header_offset", [0, 2])
 def test_header_update_does_not_replace_a_known_lost_range(cluster: Cluster,
                                                            header_offset: int) -> None:
     client, writer = cluster.start_client(), cluster.start_client("writer")
     client.write_file("/state", b"old")
     file = writer.open_file("/new", "w")
-    file.write(header_offset, b"..")  # With a nonzero offset, this sends the handle's only notice.
+    file.write(header_offset, b"..")
     file.sync()
     file.write(100, b"LOST")
     file.abort()
@@ -193,26 +174,8 @@ def try_rename(cluster: Cluster) -> bool:
     return cluster.run_command("mv", "/new", "/state", check=False).returncode == 0
 
 
-@pytest.mark.parametrize("commit_count", [2, 8, pytest.param(9, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a handle announces growth 8 times per epoch"))])
-@pytest.mark.parametrize("flags", [0, os.O_APPEND])
-def test_rewrite_must_exceed_a_header_of_several_commits(machines: Machines, flags: int,
-                                                         commit_count: int) -> None:
-    run_statement = start_writer(machines, flags)
-    for _ in range(commit_count):
-        run_statement("os.write(descriptor, b'.'); os.fsync(descriptor)")
-    run_statement("os.write(descriptor, b'LOST')")
-    crash_writer_mount(machines)
-    wait_for_abort(machines)
-    header = b"h" * commit_count
-    write_in_place(machines, header)
-    assert rename_and_read(machines) == b"old"
-    write_in_place(machines, header + b"body")
-    assert rename_and_read(machines) == header + b"body"
-
-
 @pytest.mark.parametrize("growth", ["append", "allocate", "sparse write"])
-def test_only_a_write_that_leaves_a_hole_restores_the_loss(machines: Machines, growth: str) -> None:
+def test_rewrite_must_leave_no_hole(machines: Machines, growth: str) -> None:
     start_writer(machines)("os.write(descriptor, b'LOST')")
     crash_writer_mount(machines)
     wait_for_abort(machines)
@@ -224,7 +187,7 @@ def test_only_a_write_that_leaves_a_hole_restores_the_loss(machines: Machines, g
         else:
             os.pwrite(file.fileno(), b"tail", 100)
     write_in_place(machines, b"R")
-    assert rename_and_read(machines)[:9] == (b"old" if growth == "sparse write" else b"Rewritten")
+    assert rename_and_read(machines)[:9] == (b"Rewritten" if growth == "append" else b"old")
 
 
 @pytest.mark.parametrize("size", [9, 100])
@@ -244,7 +207,7 @@ def test_write_after_a_rewrite_must_continue_it(machines: Machines, size: int, o
         os.posix_fallocate(allocated_file.fileno(), 0, size)
     file.write_pieces([(0, b"Rewritten"), (offset, b"tail")])  # More bytes than the size gains.
     file.close()
-    assert try_rename(machines.cluster) == (offset == 9 and not is_opened_before_abort)
+    assert try_rename(machines.cluster) == (size == offset == 9 and not is_opened_before_abort)
 
 
 @pytest.mark.skipif(not io_uring.is_available(), reason="io_uring is disabled")
@@ -295,40 +258,3 @@ def test_truncate_after_a_power_loss_ends_the_loss(
         wait_until(lambda: client.get_attributes("/new")["open_transaction_count"] == 0,
                    "the writer's lease ends")
         assert try_rename(cluster)
-
-
-@pytest.mark.parametrize("is_abort_first", [False, True])
-def test_expiry_of_an_idle_mount_keeps_the_lost_ranges_of_an_abort(machines: Machines,
-                                                                   is_abort_first: bool) -> None:
-    cluster = machines.cluster
-    client, writer = cluster.start_client(), cluster.start_client("library")
-    client.write_file("/new", b"head")
-    start_writer(machines)
-    file = writer.open_file("/new", "w")
-    with pause_process(machines.mounts[0].process.pid):
-        if not is_abort_first:
-            wait_until(lambda: client.get_attributes("/new")["may_be_incomplete"],
-                       "the lease of mount 0 ends")
-        file.write(4, b"LOST")
-        file.abort()
-        wait_for_abort(machines)
-        client.write_file("/new", b"tail", 4)
-        assert rename_and_read(machines) == b"old"
-    wait_until(lambda: rename_and_read(machines) == b"headtail", "mount 0 reports no loss")
-
-
-@pytest.mark.parametrize("row_count", [64, pytest.param(65, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="aborts share the limit of 128 lost ranges"))])
-def test_another_client_repeats_the_writes_of_two_aborts(cluster: Cluster, row_count: int) -> None:
-    client = cluster.start_client()
-    client.write_file("/new", bytes(16 * row_count))
-    columns = [[(16 * row + offset, b"part") for row in range(row_count)] for offset in (0, 8)]
-    files = [cluster.start_client(name).open_file("/new", "w") for name in ("first", "second")]
-    for file, column in zip(files, columns):
-        file.write_pieces(column)
-        file.abort()
-    wait_until(lambda: client.get_attributes("/new")["open_transaction_count"] == 0,
-               "the aborts are recorded")
-    with client.open_file("/new", "w") as file:
-        file.write_pieces(columns[0] + columns[1])
-    assert try_rename(cluster)

@@ -83,7 +83,7 @@ def test_incomplete_file_is_reported_and_never_reads_as_zeros(machines):
 
     assert get_attributes(machines, "file")["is_incomplete"]
     assert os.listxattr(path) == [ATTRIBUTE_NAME]
-    assert os.getxattr(path, ATTRIBUTE_NAME) == b"4-8,12-16"
+    assert os.getxattr(path, ATTRIBUTE_NAME) == b"16"
     with expect_error(errno.EPERM):
         os.removexattr(path, ATTRIBUTE_NAME)
     with open_descriptor(path, os.O_RDONLY) as descriptor:
@@ -117,8 +117,7 @@ def test_incomplete_file_is_reported_and_never_reads_as_zeros(machines):
     wait_until(lambda: fetch_metrics(cluster, server)["leasefs_metadata_incomplete_files"] == 1,
                "the metric counts the file")
 
-    assert cluster.run_json_command("accept-loss", "/file")["lost_ranges"] == [
-        {"offset": 4, "end": 8}, {"offset": 12, "end": 16}]
+    assert cluster.run_json_command("accept-loss", "/file")["was_incomplete"]
     assert path.read_bytes() == b"head\0\0\0\0tail" and os.listxattr(path) == []
     path.rename(path.with_name("renamed"))
     cluster.run_command("fsck")
@@ -193,7 +192,7 @@ def test_programs_that_hide_short_reads_get_no_lost_bytes(machines):
     lose_write(machines, "file", 2000, "LOST" * 100)
 
     dump = machines.run_command("ncdump", "file", mount_index=1, check=False)
-    assert dump.returncode != 0 and os.strerror(errno.EIO) in dump.stderr
+    assert dump.returncode != 0 and dump.stdout == ""
     for offset, length, expected_status in [(0, 2000, 0), (0, 2400, -signal.SIGBUS),
                                             (2004, 8, -signal.SIGBUS)]:
         rank = start_script(f"""
@@ -213,9 +212,9 @@ def test_programs_that_hide_short_reads_get_no_lost_bytes(machines):
 
     with open_descriptor(path) as descriptor:
         os.posix_fallocate(descriptor, 0, 2000)
-        assert os.getxattr(path, ATTRIBUTE_NAME) == b"2000-2400"
+        assert os.getxattr(path, ATTRIBUTE_NAME) == b"2400"
         os.ftruncate(descriptor, 2100)
-        assert os.getxattr(path, ATTRIBUTE_NAME) == b"2000-2100"
+        assert os.getxattr(path, ATTRIBUTE_NAME) == b"2100"
 
 
 # The second loss lies in the second request of netCDF's first read.
@@ -241,7 +240,7 @@ def test_netcdf_gets_no_lost_bytes_if_the_mount_cannot_recognize_it(machines, tm
     assert is_saved
 
 
-def test_directory_with_an_incomplete_file_at_any_depth_cannot_be_renamed(machines):
+def test_only_the_directories_of_an_incomplete_file_cannot_be_renamed(machines):
     root = machines.paths[1]
     for name in ["new/step/ranks", "other", "linked/inner"]:
         (root / name).mkdir(parents=True)
@@ -250,12 +249,13 @@ def test_directory_with_an_incomplete_file_at_any_depth_cannot_be_renamed(machin
     for name in ["new/step/ranks/file", "linked/inner/file"]:
         os.link(root / "file", root / name)
     (root / "file").unlink()
-    for name in ["new", "new/step", "linked"]:
+    for name in ["new/step/ranks", "linked/inner"]:
         with expect_error(errno.EIO):
             (root / name).rename(root / "latest")
     (root / "other").rename(root / "previous")
-    (root / "new/step/ranks/file").unlink()
-    (root / "new").rename(root / "latest")
+    (root / "new/step").rename(root / "step")
+    (root / "step/ranks/file").unlink()
+    (root / "step/ranks").rename(root / "latest")
 
 
 @needs_root

@@ -82,5 +82,5 @@ def test_rename_flushes_a_writer_without_a_segment_after_a_failover(
         process.get_attributes(source)
     if is_killed:
         writer.process.kill()
-    with pytest.raises(OSError, match="lost writes") if is_killed else contextlib.nullcontext():
+    with pytest.raises(OSError, match="incomplete") if is_killed else contextlib.nullcontext():
         client.rename_file(source, "/target")

@@ -12,8 +12,11 @@ WRITE_KINDS = ("write", "append")
 
 
 def check_lost_writes(history):
-    """Once a mount has reported a loss, or its commit by age is due, no write reads as zeros."""
+    """Once a mount has reported a loss, or its commit by age is due, no write reads as zeros, or as
+    the bytes from before its descriptor was opened.
+    """
     for operations in history.descriptors.values():
+        open_time = min(call.start for call in operations)
         failures = [call for call in operations
                     if call.kind in (*WRITE_KINDS, "sync", "close") and call.has_errno(errno.EIO)
                     and call.return_time - call.start < MAX_MARK_WAIT_NS]
@@ -22,38 +25,35 @@ def check_lost_writes(history):
                     and not write.is_saved and write.offset is not None):
                 marked_by = min([write.age_deadline, *(
                     failure.return_time for failure in failures if write.end < failure.start)])
-                yield from _check_reads_after_mark(history, write, marked_by)
+                yield from _check_reads_after_mark(history, write, marked_by, open_time)
 
 
-def _check_reads_after_mark(history, write, marked_by):
+def _check_reads_after_mark(history, write, marked_by, open_time):
+    def is_older(write_id):
+        return write_id == HOLE or (write_id in history.writes
+                                    and history.writes[write_id].committed_by < open_time)
+
     for read in history.reads:
-        if read.view_time <= marked_by or not is_overlapping(write, read):
+        if (read.view_time <= marked_by or not is_overlapping(write, read)
+                or any(call.start < read.end for call in history.select("accept_loss"))):
             continue
         end = min(write.offset + write.length, history.get_truncation_limit(write.start, read.end))
-        accepted_ranges = [accepted for acceptance in history.select("accept_loss")
-                           if acceptance.start < read.end
-                           for accepted in acceptance.lost_ranges or [(write.offset, end)]]
-        holes = [(offset, hole_end) for offset, hole_end, write_id in read.runs if write_id == HOLE]
+        old_runs = [(offset, run_end) for offset, run_end, write_id in read.runs
+                    if is_older(write_id)]
         if not read.runs and read.offset > 0 and not history.may_have_size(read.offset):
-            holes.append((read.offset, read.offset + read.length))  # netCDF pads an empty read.
-        for hole_offset, hole_end in holes:
-            offset, zeros_end = max(hole_offset, write.offset), min(hole_end, end)
-            if offset < zeros_end and not any(
-                    accepted_offset <= offset and zeros_end <= accepted_end
-                    for accepted_offset, accepted_end in accepted_ranges):
-                yield "lost-write", f"[{offset}, {zeros_end}) of {read} hides the loss of {write}"
+            old_runs.append((read.offset, read.offset + read.length))  # netCDF pads an empty read.
+        for run_offset, run_end in old_runs:
+            offset, old_end = max(run_offset, write.offset), min(run_end, end)
+            if offset < old_end:
+                yield "lost-write", f"[{offset}, {old_end}) of {read} hides the loss of {write}"
                 return
 
 
 def check_marks(history):
-    """Each lost range of an incomplete file overlaps a write on a mount that was not saved."""
-    unsaved_writes = history.list_unsaved_mount_writes()
-    for acceptance in history.select("accept_loss"):
-        for offset, end in acceptance.lost_ranges or []:
-            if not any(write.offset is None
-                       or (write.offset < end and offset < write.offset + write.length)
-                       for write in unsaved_writes):
-                yield "false-mark", f"no lost write explains [{offset}, {end}) of {acceptance}"
+    """A file is incomplete only if a write on a mount was not saved."""
+    if not history.list_unsaved_mount_writes():
+        for acceptance in history.select("accept_loss"):
+            yield "false-mark", f"no lost write explains {acceptance}"
 
 
 def check_space(history):

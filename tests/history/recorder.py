@@ -79,7 +79,7 @@ def _run_workload(workload, deadline):
 
 
 def accept_losses(log, directory, paths, environment=None):
-    """Makes every incomplete file readable, and logs the lost ranges of those among `paths`.
+    """Makes every incomplete file readable, and logs that for those among `paths`.
 
     Returns the paths of the others.
     """
@@ -89,9 +89,8 @@ def accept_losses(log, directory, paths, environment=None):
 
     incomplete_paths = run_command("fsck", directory)["incomplete_paths"]
     for path in incomplete_paths:
-        with log.record_operation("accept_loss", path=path if path in paths else None) as results:
-            results["lost_ranges"] = [[lost_range["offset"], lost_range["end"]] for lost_range
-                                      in run_command("accept-loss", path)["lost_ranges"]]
+        with log.record_operation("accept_loss", path=path if path in paths else None):
+            assert run_command("accept-loss", path)["path"] == path
     return [path for path in incomplete_paths if path not in paths]
 
 

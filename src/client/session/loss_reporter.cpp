@@ -14,15 +14,15 @@ void LossReporter::report_loss(const Layout& layout, const Writer& writer) {
 }
 
 void LossReporter::report_unwritten_ranges(const Layout& layout, const RangeSet& ranges,
-                                           bool is_incomplete) {
+                                           LossEffect effect) {
   LossReport report;
   ByteRange hull;
   for (const ByteRange range : ranges.get_ranges()) {
     hull = hull.get_hull(range);
-    if (is_incomplete) report.writes.push_back({range, INT64_MAX});
+    if (effect == LossEffect::kHidesOlderBytes) report.writes.push_back({range, INT64_MAX});
   }
   *report.request.mutable_lost_range() = encode_range(hull);
-  report.request.set_is_incomplete(is_incomplete);
+  report.request.set_is_incomplete(effect != LossEffect::kMayBeIncomplete);
   start_report(layout, std::move(report));
 }
 
@@ -49,7 +49,7 @@ Task<> LossReporter::wait_until_reopened() {
 void LossReporter::start_report(const Layout& layout, LossReport report) {
   report.file_id = layout.get_file_id();
   report.request.set_ticket(layout.get_ticket());
-  if (report.request.is_incomplete()) report.request.set_report_id(runtime_.generate_random() | 1);
+  if (!report.writes.empty()) report.request.set_report_id(runtime_.generate_random() | 1);
   if (report.request.has_lost_range()) last_loss_time_ = runtime_.get_time();
   ++pending_count_;
   scope_.spawn(send_report(layout.get_lease(), std::move(report)));

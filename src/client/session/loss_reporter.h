@@ -8,11 +8,17 @@
 
 namespace leasefs::client {
 
+enum class LossEffect : uint8_t {
+  kMayBeIncomplete,
+  kIsIncomplete,
+  kHidesOlderBytes,  // In addition to kIsIncomplete.
+};
+
 // One MARKINCOMPLETE.
 struct LossReport {
   FileId file_id = 0;
   pb::MarkIncomplete::Request request;
-  std::vector<LostWrite> writes;  // If it makes the file incomplete.
+  std::vector<LostWrite> writes;  // Those that hide older bytes.
 };
 
 // Sends each report in the background, over the connection of the layout's lease, which may have
@@ -26,8 +32,8 @@ class LossReporter {
 
   // Makes the file incomplete if `writer` has uncommitted writes.
   void report_loss(const Layout& layout, const Writer& writer);
-  // For writes that never got a stamp. Without `is_incomplete`, the file only may be incomplete.
-  void report_unwritten_ranges(const Layout& layout, const RangeSet& ranges, bool is_incomplete);
+  // For writes that never got a stamp.
+  void report_unwritten_ranges(const Layout& layout, const RangeSet& ranges, LossEffect effect);
   // For a writable layout that the metadata server may have aborted, with nothing lost.
   // If the layout has a reopen callback, removes and invokes that instead.
   void report_no_loss(const Layout& layout);

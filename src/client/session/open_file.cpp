@@ -110,7 +110,8 @@ class OpenFile final : public File {
       const Layout& layout = handle_->get_layout();
       if (!layout.get_lease()->get_options().marks_lost_writes && layout.get_status() &&
           !has_error(status, ErrorCode::kInterrupted)) {
-        session_.get_loss_reporter().report_unwritten_ranges(layout, RangeSet({range}), false);
+        session_.get_loss_reporter().report_unwritten_ranges(layout, RangeSet({range}),
+                                                             LossEffect::kMayBeIncomplete);
         if (!has_error(status, ErrorCode::kTimeout)) co_await session_.delay_failure();
       }
       co_return status;
@@ -284,14 +285,14 @@ class OpenFile final : public File {
     for (const WritePiece& piece : pieces) {
       ranges.add_range({piece.offset, piece.offset + piece.bytes.size()});
     }
-    co_return co_await report_ranges(handle_, std::move(ranges), /*is_incomplete=*/true);
+    const bool follows_loss = !session_.get_locks().list_lost_locks().empty();
+    co_return co_await report_ranges(std::move(ranges), LossEffect::kHidesOlderBytes, follows_loss);
   }
 
   Task<> report_refused_write(ByteRange range, bool ignores_errors, bool follows_loss) override {
-    // The next holder of a lost lock may have rewritten the file since.
-    const bool is_reopened = follows_loss && previous_handle_ && handle_->get_layout().get_status();
-    std::ignore = co_await report_ranges(is_reopened ? previous_handle_ : handle_,
-                                         RangeSet({range.intersect(kWholeFile)}), ignores_errors);
+    std::ignore = co_await report_ranges(
+        RangeSet({range.intersect(kWholeFile)}),
+        ignores_errors ? LossEffect::kHidesOlderBytes : LossEffect::kMayBeIncomplete, follows_loss);
   }
 
   Task<Status> acquire_layout(ByteRange range, pb::Iomode iomode) override {
@@ -410,13 +411,20 @@ class OpenFile final : public File {
     return {session_.get_activity(), label_, kind};
   }
 
-  // If the layout has ended, the metadata server takes that for the time of the writes.
-  Task<Status> report_ranges(std::shared_ptr<Handle> handle, RangeSet ranges, bool is_incomplete) {
-    if (handle->get_layout().get_ticket().empty()) handle = handle_;
+  // The metadata server takes the end of a layout for the time of its writes. With `follows_loss`,
+  // they must hide nothing that the next holder of a lost lock has written.
+  Task<Status> report_ranges(RangeSet ranges, LossEffect effect, bool follows_loss) {
+    const Layout* layout = &handle_->get_layout();
+    if (follows_loss && layout->get_status()) {
+      if (previous_handle_ && !previous_handle_->get_layout().get_ticket().empty()) {
+        layout = &previous_handle_->get_layout();
+      } else {
+        effect = std::min(effect, LossEffect::kIsIncomplete);
+      }
+    }
     if (ranges.is_empty()) co_return Status();
-    if (handle->get_layout().get_ticket().empty()) co_return handle->get_layout().get_status();
-    session_.get_loss_reporter().report_unwritten_ranges(handle->get_layout(), ranges,
-                                                         is_incomplete);
+    if (layout->get_ticket().empty()) co_return layout->get_status();
+    session_.get_loss_reporter().report_unwritten_ranges(*layout, ranges, effect);
     co_await session_.delay_failure();
     co_return Status();
   }

@@ -99,8 +99,8 @@ Task<Result<pb::MarkIncomplete::Reply>> IncompleteFileService::mark_incomplete(
   const ClusterTime write_time = find_last_write_time(
       term_, *file, ticket, request.has_last_stamp() ? request.last_stamp() : term_.get_time());
   const bool has_loss = !range.is_empty() && write_time >= file->truncate_time;
-  const bool hides_bytes = has_loss && request.is_incomplete();
-  if (hides_bytes && !is_incomplete(*file)) {
+  const bool is_marked = has_loss && request.is_incomplete();
+  if (is_marked && !is_incomplete(*file)) {
     spdlog::warn("file {} is incomplete: client {} has lost writes between offsets {} and {}",
                  file_id, ticket.client_id(), range.offset, range.end);
   }
@@ -109,7 +109,7 @@ Task<Result<pb::MarkIncomplete::Reply>> IncompleteFileService::mark_incomplete(
     stored::AddLoss& loss = add_loss(record, file_id, range.end);
     loss.set_layout_id(ticket.layout_id());
     loss.set_is_incomplete(request.is_incomplete());
-    if (hides_bytes) {
+    if (is_marked && request.report_id() != 0) {
       *loss.mutable_unrecorded_range() = encode_range(range);
       loss.set_unrecorded_stamp(write_time);
       loss.set_report_id(request.report_id());
@@ -122,7 +122,7 @@ Task<Result<pb::MarkIncomplete::Reply>> IncompleteFileService::mark_incomplete(
   *reply.mutable_view() = encode_view(*file);
   reply.set_epoch(file->placement.epoch);
   rewrites_.start_check(file_id);
-  if (!hides_bytes) co_return reply;
+  if (!is_marked) co_return reply;
   term_.runtime.reach_fault_point("loss_marked");
   announce_view(file_id);
   co_await recalls_.get_view_leases().revoke_only_writer(file_id);

@@ -150,10 +150,12 @@ def mark_ends_without_a_truncate_of_its_range(history, is_wrong):
 
 
 @violates("lost-write")
-def mark_omits_a_part_of_the_lost_write(history, is_wrong):
-    history.lose_write(length=16)
-    history.add("accept_loss", lost_ranges=[[0, 8 if is_wrong else 16]])
-    history.read(content.HOLE, content.HOLE, history.save(offset=16))
+def lost_overwrite_reads_as_the_older_bytes(history, is_wrong):
+    write_id = history.save()
+    history.lose_write()
+    if not is_wrong:
+        history.add("accept_loss")
+    history.read(write_id)
 
 
 @violates("saved-write")
@@ -174,10 +176,11 @@ def vectored_read_of_the_library_stops_before_a_lost_byte(history, is_wrong):
 
 
 @violates("false-mark")
-def saved_range_is_marked_as_lost(history, is_wrong):
+def file_without_a_lost_write_is_incomplete(history, is_wrong):
     history.save()
-    history.lose_write(offset=8)
-    history.add("accept_loss", lost_ranges=[[0, 8] if is_wrong else [8, 16]])
+    if not is_wrong:
+        history.lose_write(offset=8)
+    history.add("accept_loss")
 
 
 @violates("space")
