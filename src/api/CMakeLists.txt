@@ -8,7 +8,7 @@ target_include_directories(leasefs_api PUBLIC
 target_compile_definitions(leasefs_api PRIVATE LEASEFS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(leasefs_api PRIVATE leasefs_client)
 # nodelete: libprotobuf's descriptor registry and pthread keys point into the library after dlclose.
-target_link_options(leasefs_api PRIVATE LINKER:-z,nodelete
+target_link_options(leasefs_api PRIVATE LINKER:-z,nodelete LINKER:--wrap=aligned_alloc
   LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(leasefs_api PROPERTIES
   OUTPUT_NAME leasefs EXPORT_NAME leasefs VERSION ${PROJECT_VERSION} SOVERSION 0

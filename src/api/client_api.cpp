@@ -12,6 +12,7 @@ int leasefs_connect(const char* config_path, leasefs_client** client) {
   const ErrnoGuard errno_guard;
   RETURN_IF_NEGATIVE(check_arguments({{static_cast<void*>(client), "client"}}));
   *client = nullptr;
+  if (!enable_memory_reserve()) return -ENOMEM;  // Even an error message may not fit.
   auto config = client::load_client_config(config_path == nullptr ? "" : config_path);
   if (!config) return report_error(config.error());
   std::unique_ptr<leasefs_client> connected;
@@ -30,7 +31,7 @@ int leasefs_connect(const char* config_path, leasefs_client** client) {
 
 int leasefs_disconnect(leasefs_client* client) {
   const ErrnoGuard errno_guard;
-  RETURN_IF_NEGATIVE(check_call(client));
+  RETURN_IF_NEGATIVE(check_client(client));
   if (const size_t count = client->open_file_count; count > 0) {
     return report_error(EBUSY, fmt::format("the client has {} open files", count));
   }
@@ -40,7 +41,7 @@ int leasefs_disconnect(leasefs_client* client) {
 
 uint64_t leasefs_get_client_id(leasefs_client* client) {
   const ErrnoGuard errno_guard;
-  if (check_call(client) < 0) return 0;
+  if (check_client(client) < 0) return 0;
   uint64_t client_id = 0;
   client->context.get_runtime().run_locked([&] { client_id = client->session->get_client_id(); });
   return client_id;

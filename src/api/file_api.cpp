@@ -79,6 +79,16 @@ std::string_view prepare_source(leasefs_file* file, const leasefs_write_piece& p
   return bounce_buffers.replace_source({static_cast<const char*>(piece.data), piece.size});
 }
 
+// Writes buffer at most `write_buffer` bytes, and reads a half of that. Size classes add up to a
+// half, and decompression a second buffer.
+std::optional<MemoryReservation> reserve_memory(const leasefs_file* file, uint64_t byte_count,
+                                                size_t piece_count) {
+  constexpr size_t kMaxBytesPerPiece = 128;
+  const uint64_t max_bytes = file->client->context.get_config().session.write_buffer_bytes;
+  return MemoryReservation::try_create(std::min(3 * byte_count, max_bytes / 2 * 3) +
+                                       piece_count * kMaxBytesPerPiece);
+}
+
 int check_allocations(const BounceBuffers& bounce_buffers) {
   const size_t size = bounce_buffers.get_failed_allocation_size();
   if (size == 0) return 0;
@@ -201,6 +211,8 @@ int64_t leasefs_pwritev(leasefs_file* file, const leasefs_write_piece* pieces, s
   const ErrnoGuard errno_guard;
   const int64_t total_size = check_pieces(file, pieces, piece_count);
   if (total_size < 0) return total_size;
+  const auto reservation = reserve_memory(file, total_size, piece_count);
+  if (!reservation) return report_lack_of_memory();
   absl::InlinedVector<client::WritePiece, 1> converted;
   converted.reserve(piece_count);
   BounceBuffers bounce_buffers(file->client->writable_files);
@@ -218,6 +230,8 @@ int64_t leasefs_append(leasefs_file* file, const void* data, size_t size, uint64
   const leasefs_write_piece piece{0, data, size};
   const int64_t total_size = check_pieces(file, &piece, 1);
   if (total_size < 0) return total_size;
+  const auto reservation = reserve_memory(file, total_size, 1);
+  if (!reservation) return report_lack_of_memory();
   BounceBuffers bounce_buffers(file->client->writable_files);
   const std::string_view source = prepare_source(file, piece, bounce_buffers);
   RETURN_IF_NEGATIVE(check_allocations(bounce_buffers));
@@ -234,7 +248,10 @@ int64_t leasefs_pread(leasefs_file* file, void* data, size_t size, uint64_t offs
 
 int64_t leasefs_preadv(leasefs_file* file, const leasefs_read_piece* pieces, size_t piece_count) {
   const ErrnoGuard errno_guard;
-  if (const int64_t result = check_pieces(file, pieces, piece_count); result < 0) return result;
+  const int64_t total_size = check_pieces(file, pieces, piece_count);
+  if (total_size < 0) return total_size;
+  const auto reservation = reserve_memory(file, total_size, piece_count);
+  if (!reservation) return report_lack_of_memory();
   absl::InlinedVector<client::ReadPiece, 1> converted;
   converted.reserve(piece_count);
   for (const leasefs_read_piece& piece : std::span(pieces, piece_count)) {

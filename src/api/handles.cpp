@@ -38,18 +38,30 @@ int check_arguments(std::initializer_list<Argument> arguments) {
   return 0;
 }
 
-int check_call(const leasefs_client* client, std::initializer_list<Argument> arguments) {
+int report_lack_of_memory() {
+  return report_error(ENOMEM,
+                      "cannot map enough memory for the call; see RLIMIT_AS and RLIMIT_DATA");
+}
+
+int check_client(const leasefs_client* client) {
   if (client == nullptr) return report_error(EBADF, "client is null");
   if (client->fork_count != get_fork_count()) {
     return report_error(EBADF,
                         "the client belongs to the parent process; connect again after fork");
   }
-  return check_arguments(arguments);
+  return 0;
+}
+
+int check_call(const leasefs_client* client, std::initializer_list<Argument> arguments) {
+  RETURN_IF_NEGATIVE(check_client(client));
+  RETURN_IF_NEGATIVE(check_arguments(arguments));
+  return has_memory_for_small_call() ? 0 : report_lack_of_memory();
 }
 
 int check_call(const leasefs_file* file, std::initializer_list<Argument> arguments) {
   if (file == nullptr) return report_error(EBADF, "file is null");
-  return check_call(file->client, arguments);
+  RETURN_IF_NEGATIVE(check_client(file->client));
+  return check_arguments(arguments);
 }
 
 leasefs_attributes convert_attributes(const pb::Attributes& attributes) {
@@ -89,3 +101,11 @@ const char* leasefs_get_error_message() {
   const leasefs::api::ErrnoGuard errno_guard;
   return leasefs::get_thread_instance<leasefs::api::LastError>().message.c_str();
 }
+
+// Asio allocates its operations with aligned_alloc(), which calls no std::new_handler.
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): the linker's names.
+extern "C" void* __real_aligned_alloc(size_t alignment, size_t size);
+extern "C" void* __wrap_aligned_alloc(size_t alignment, size_t size) {
+  return leasefs::allocate_with_reserve([&] { return __real_aligned_alloc(alignment, size); });
+}
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)

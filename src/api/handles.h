@@ -9,6 +9,7 @@
 
 #include "api/bounce_buffers.h"
 #include "client/session/context.h"
+#include "common/memory_reserve.h"
 #include "common/precondition.h"
 
 // A client is also the Precondition of its calls that change files or names; see check_attempt().
@@ -39,7 +40,8 @@ struct leasefs_file {
 
 namespace leasefs::api {
 
-// Restores errno. It is the first variable of each function of leasefs.h that could change it.
+// Restores errno, and lets failed allocations use the memory reserve. It is the first variable of
+// each function of leasefs.h that could change errno or allocate.
 class ErrnoGuard {
  public:
   ErrnoGuard() = default;
@@ -49,6 +51,7 @@ class ErrnoGuard {
 
  private:
   int saved_value_ = errno;
+  MemoryReserveScope reserve_scope_;
 };
 
 // Each of these stores the calling thread's error message and returns the negative errno value.
@@ -71,8 +74,12 @@ struct Argument {
 
 // Each of these returns 0, or reports why the call cannot proceed.
 int check_arguments(std::initializer_list<Argument> arguments);
+int check_client(const leasefs_client* client);
+// Also fails with ENOMEM. Calls on an open file do not, so that it can be saved and closed.
 int check_call(const leasefs_client* client, std::initializer_list<Argument> arguments = {});
 int check_call(const leasefs_file* file, std::initializer_list<Argument> arguments = {});
+
+int report_lack_of_memory();
 
 leasefs_attributes convert_attributes(const pb::Attributes& attributes);
 pb::Location make_location(const char* path, bool follow_symlink);

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/buffer.h"
+#include "common/memory_reserve.h"
 #include "common/mutex.h"
 #include "common/units.h"
 
@@ -32,14 +33,16 @@ size_t get_class_size(size_t size) {
 }
 
 void* map_memory(void* address, size_t size, int flags) {
-  void* mapping =
-      mmap(address, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | flags, -1, 0);
-  LEASEFS_CHECK(mapping != MAP_FAILED);
-  return mapping;
+  return mmap(address, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | flags, -1, 0);
 }
 
 char* map_aligned_memory(size_t size) {
   void* mapping = map_memory(nullptr, size + kHugePageSize, 0);
+  if (mapping == MAP_FAILED) {
+    char* const reserved = take_reserved_pages(size);
+    LEASEFS_CHECK(reserved != nullptr);
+    return reserved;
+  }
   const auto address = reinterpret_cast<uintptr_t>(mapping);
   const size_t prefix_size = round_up(address, kHugePageSize) - address;
   char* memory = static_cast<char*>(mapping) + prefix_size;
@@ -80,6 +83,17 @@ class BufferPool {
       release_block(size_class, slab, memory);
     };
     return {std::shared_ptr<char>(block, release), block_size};
+  }
+
+  void release_idle_slabs() {
+    const MutexLock lock(mutex_);
+    for (auto& [size, slabs] : idle_slabs_) {
+      for (char* memory : std::exchange(slabs, {})) {
+        ASAN_UNPOISON_MEMORY_REGION(memory, size);
+        munmap(memory, size);
+      }
+    }
+    idle_bytes_ = 0;
   }
 
   void replace_pages_on_release(const char* address) {
@@ -124,8 +138,10 @@ class BufferPool {
     const auto last = pinned_addresses_.lower_bound(block + size);
     if (first == last) return;
     pinned_addresses_.erase(first, last);
-    // Unlike MADV_DONTNEED, this also works in a process that has called mlockall().
-    map_memory(block, size, MAP_FIXED);
+    // Unlike MADV_DONTNEED, this also works in a process that has called mlockall(). It fails
+    // in one that is above RLIMIT_AS.
+    LEASEFS_CHECK(map_memory(block, size, MAP_FIXED) != MAP_FAILED ||
+                  madvise(block, size, MADV_DONTNEED) == 0);
   }
 
   void release_block(SizeClass& size_class, std::list<Slab>::iterator slab, char* block) {
@@ -165,6 +181,10 @@ class BufferPool {
 
 PooledBlock allocate_pooled_block(size_t size) {
   return BufferPool::get_instance().allocate_block(get_class_size(size));
+}
+
+void release_idle_pooled_memory() {
+  BufferPool::get_instance().release_idle_slabs();
 }
 
 void replace_pages_on_release(const char* address) {

@@ -3,8 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <csignal>
+#include <cstdlib>
 #include <optional>
 
+#include "common/memory_reserve.h"
 #include "common/result.h"
 
 namespace leasefs {
@@ -50,7 +52,13 @@ std::thread start_background_thread(const char* name, Callback function) {
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
   const absl::Cleanup restore = [&] { pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr); };
-  std::thread thread(std::move(function));
+  std::thread thread([function = std::move(function)]() mutable {
+    const MemoryReserveScope reserve_scope;
+    // A thread that has no malloc arena when the address space ends cannot use the free heap.
+    void* volatile allocation = std::malloc(1);
+    std::free(allocation);
+    function();
+  });
   pthread_setname_np(thread.native_handle(), name);
   return thread;
 }

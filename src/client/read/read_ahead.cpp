@@ -4,6 +4,7 @@
 
 #include "client/copy_limits.h"
 #include "client/read/reader.h"
+#include "common/memory_reserve.h"
 
 namespace leasefs::client {
 namespace {
@@ -36,6 +37,7 @@ struct ReadAhead::Prefetch {
   uint64_t record_count;
   ReadPlan plan;
   Condition finished;
+  std::optional<MemoryReservation> reservation;  // Until the bytes have arrived.
   Semaphore::Permit permit;
   std::vector<Fragment> fragments;  // By ascending offset; empty after a failure.
   bool is_finished = false;
@@ -139,10 +141,12 @@ void ReadAhead::start_prefetches(ByteRange range) {
         std::min({std::max<uint64_t>(1, size / pattern.length), kMaxRecordsPerPrefetch,
                   (remaining - pattern.length) / pattern.stride + 1});
     if (!budget_.can_acquire(record_count * pattern.length)) return;
+    auto reservation = MemoryReservation::try_create_optional(3 * record_count * pattern.length);
+    if (!reservation) return;
     prefetches_.push_back(std::make_shared<Prefetch>(
         Prefetch{next_offset_, pattern, record_count,
                  ReadPlan(layout_.get_placement()->get_striping(), file_size),
-                 Condition(layout_.get_runtime())}));
+                 Condition(layout_.get_runtime()), std::move(reservation)}));
     next_offset_ = prefetches_.back()->get_end();
     idle_timer_ = Timer(layout_.get_runtime(), kIdleTimeout, [this] { end_run(); });
     scope_.spawn(run_prefetch(prefetches_.back()));
@@ -157,6 +161,7 @@ Task<> ReadAhead::run_prefetch(std::shared_ptr<Prefetch> prefetch) {
   prefetch->permit = co_await budget_.acquire(prefetch->plan.get_byte_count());
   // After a failure, the read that needs the bytes repeats the attempt and reports the error.
   if (co_await execute_plan(layout_, window_, prefetch->plan)) prefetch->index_fragments();
+  prefetch->reservation.reset();
   prefetch->is_finished = true;
   prefetch->finished.notify_all();
 }

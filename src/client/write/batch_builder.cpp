@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "common/memory_reserve.h"
+
 namespace leasefs::client {
 namespace {
 
@@ -80,7 +82,7 @@ void BatchBuilder::append_to_small_payload(std::string_view bytes) {
 
 void BatchBuilder::add_block(size_t min_size) {
   const std::string_view prefix = small_payload_ ? *small_payload_ : std::string_view();
-  const size_t missing_size = kBatchSize - std::min(size_, kBatchSize);
+  const size_t missing_size = is_memory_scarce() ? 0 : kBatchSize - std::min(size_, kBatchSize);
   Buffer data = Buffer::allocate(std::max(prefix.size() + min_size, std::min(size_, missing_size)));
   data.resize(prefix.size());
   std::ranges::copy(prefix, data.data());

@@ -5,6 +5,7 @@
 
 #include "common/arithmetic.h"
 #include "common/background.h"
+#include "common/memory_reserve.h"
 #include "protocol/compression/batch_compression.h"
 
 namespace leasefs::client {
@@ -82,6 +83,9 @@ Task<> BatchCompressor::compress_batch(pb::Batch& descriptor, BufferList& payloa
                                        uint32_t stripe_unit, pb::Compression mode) {
   const auto permit = co_await running_jobs_.acquire();
   if (!is_enabled(mode)) co_return;
+  // A contiguous copy and the output, each rounded up to its size class.
+  const auto reservation = MemoryReservation::try_create_optional(3 * get_total_size(payload));
+  if (!reservation) co_return;
   const auto batch = std::make_shared<EncodedBatch>(descriptor, payload);
   const LocalTime start_time = runtime_.get_time();
   co_await run_in_background(

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "common/checksum.h"
+#include "common/memory_reserve.h"
 #include "common/thread_instance.h"
 
 namespace leasefs {
@@ -38,11 +39,13 @@ struct Scratch {
 };
 
 struct Compressor {
-  std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context{ZSTD_createCCtx(), ZSTD_freeCCtx};
+  std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context{
+      allocate_with_reserve(ZSTD_createCCtx), ZSTD_freeCCtx};
 };
 
 struct Decompressor {
-  std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context{ZSTD_createDCtx(), ZSTD_freeDCtx};
+  std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context{
+      allocate_with_reserve(ZSTD_createDCtx), ZSTD_freeDCtx};
 };
 
 char* get_thread_scratch() {

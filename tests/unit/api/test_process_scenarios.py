@@ -13,10 +13,6 @@ FILE_PATH = "/compressed/file"
 CALL_FAILED, SETUP_FAILED = 1, 2
 
 
-def expect_failure(reason, strict=True):
-    return pytest.mark.xfail(strict=strict, raises=AssertionError, reason=reason)
-
-
 @pytest.fixture
 def run_scenario(cluster, work_directory):
     """Runs a scenario without its trigger, and returns the exit status of a run with it."""
@@ -60,21 +56,17 @@ def test_first_write_at_a_thread_limit_is_saved(run_scenario):
     assert run_scenario("write_at_thread_limit") == 0
 
 
-@expect_failure("the library handles no failed allocation")
 def test_write_at_a_memory_limit_does_not_abort(run_scenario):
     assert run_scenario("write_at_memory_limit") in (0, CALL_FAILED)
 
 
-# Not strict, because the peak size of the buffers and malloc arenas depends on thread scheduling.
-@expect_failure("the library handles no failed allocation", strict=False)
 @pytest.mark.parametrize("free_mebibytes", [4, 16, 24, 40, 80, 160])
 def test_transfers_near_a_memory_limit_succeed_or_return_enomem(run_scenario, free_mebibytes):
     assert run_scenario("transfer_near_memory_limit", str(free_mebibytes)) == 0
 
 
-@expect_failure("the client's coroutines and callbacks cannot unwind std::bad_alloc")
 def test_close_with_an_exhausted_heap_does_not_abort(run_scenario):
-    assert run_scenario("close_with_exhausted_heap") in (0, CALL_FAILED)
+    assert run_scenario("close_with_exhausted_heap") == 0
 
 
 @pytest.mark.parametrize("free_mebibytes", [56, 128])
