@@ -61,6 +61,16 @@ void add_shape_options(CLI::App& up, cluster::ClusterShape& shape) {
   up.add_option_function<bool>(
       "--direct-writes", [&shape](bool value) { shape.data_settings["direct_writes"] = value; },
       "See data-server");
+  const auto store_trust = [&shape](ClockTrust trust) {
+    cluster::NodeSettings::mapped_type value = "auto";
+    if (trust != ClockTrust::kAuto) value = trust == ClockTrust::kTrue;
+    for (auto* settings :
+         {&shape.metadata_settings, &shape.data_settings, &shape.client_settings}) {
+      (*settings)["trust_clock"] = value;
+    }
+  };
+  add_clock_trust_option(up, "--trust-clock", store_trust,
+                         "For servers and clients; see data-server");
 }
 
 // Each server of a local cluster is a failure domain of its own.

@@ -28,6 +28,8 @@ class EtcdCommand {
                           kRequired);
     settings_.add_setting("data_dir", options_.directory, "Directory for the data", kRequired);
     settings_.add_setting("key_file", key_file_, "The cluster's server key", kRequired);
+    settings_.add_setting("trust_clock", clock_trust_,
+                          "Accepted on every node; etcd has no such checks");
     settings_.add_setting("program", options_.program,
                           "The etcd program: a 3.4 from 3.4.21 on, or 3.5.6 or later");
     settings_.add_size_setting("quota", options_.quota_bytes, "Limit on the size of the database");
@@ -54,6 +56,7 @@ class EtcdCommand {
   etcd::MemberOptions options_;
   std::vector<std::string> members_;
   std::filesystem::path key_file_;
+  ClockTrust clock_trust_ = ClockTrust::kAuto;
 };
 
 }  // namespace

@@ -40,6 +40,9 @@ void ServerSettings::add_to(Settings& settings, uint64_t max_default_thread_coun
   settings.add_setting("metrics_address", metrics_address,
                        "IP:PORT on which to serve Prometheus metrics, without authentication");
   settings.add_setting("io_threads", io_thread_count, "Number of network threads");
+  settings.add_setting("trust_clock", clock_trust,
+                       "Whether the machine's clock never stops, which saves a round trip per "
+                       "read; auto, the default, means on physical machines");
 }
 
 std::optional<std::string> ServerSettings::replace_wildcard_host() const {
@@ -52,7 +55,7 @@ Result<std::unique_ptr<ServerProcess>> ServerProcess::create(const ServerSetting
   ASSIGN_OR_RETURN(rpc::Key key, cluster::load_server_key(settings.key_file));
   sigset_t signals = get_termination_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  auto process = std::make_unique<ServerProcess>(key, settings.io_thread_count);
+  auto process = std::make_unique<ServerProcess>(key, settings);
   if (!settings.metrics_address.empty()) {
     RETURN_IF_ERROR(process->expose_metrics(settings.metrics_address));
   }
@@ -61,8 +64,10 @@ Result<std::unique_ptr<ServerProcess>> ServerProcess::create(const ServerSetting
   return process;
 }
 
-ServerProcess::ServerProcess(const rpc::Key& key, size_t io_thread_count)
-    : key_(key), runtime_(io_thread_count), network_(rpc::create_tcp_network(runtime_, key)) {}
+ServerProcess::ServerProcess(const rpc::Key& key, const ServerSettings& settings)
+    : key_(key),
+      runtime_(settings.io_thread_count, settings.clock_trust),
+      network_(rpc::create_tcp_network(runtime_, key)) {}
 
 ServerProcess::~ServerProcess() {
   runtime_.stop();

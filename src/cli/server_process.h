@@ -18,6 +18,7 @@ struct ServerSettings {
   std::filesystem::path key_file;
   std::string metrics_address;
   uint64_t io_thread_count = 0;
+  ClockTrust clock_trust = ClockTrust::kAuto;
 
   // The default thread count is the number of usable cores, up to `max_default_thread_count`.
   void add_to(Settings& settings, uint64_t max_default_thread_count);
@@ -29,7 +30,7 @@ class ServerProcess {
  public:
   // Call it before any other thread exists: it blocks SIGTERM and SIGINT.
   static Result<std::unique_ptr<ServerProcess>> create(const ServerSettings& settings);
-  ServerProcess(const rpc::Key& key, size_t io_thread_count);
+  ServerProcess(const rpc::Key& key, const ServerSettings& settings);
   ~ServerProcess();
 
   // Starts a server in the runtime. After SIGTERM, SIGINT or a failure, runs `shut_down` on

@@ -142,9 +142,10 @@ Status ClusterDirectory::create_cluster(const ClusterShape& shape) {
   RETURN_IF_ERROR(create_metadata_servers(count == 0 ? kDefaultMetadataServerCount : count));
   for (auto [file, key_file] :
        {std::pair("client.toml", "operator.key"), std::pair("user.toml", "client.key")}) {
-    RETURN_IF_ERROR(write_table(
-        path_ / file,
-        toml::table{{"metadata_servers", state_["metadata_servers"]}, {"key_file", key_file}}));
+    toml::table config = convert_to_table(shape.client_settings);
+    config.insert("metadata_servers", state_["metadata_servers"]);
+    config.insert("key_file", key_file);
+    RETURN_IF_ERROR(write_table(path_ / file, config));
   }
   return save_state();
 }

@@ -23,6 +23,7 @@ struct ClusterShape {
   size_t metadata_server_count = 0;
   NodeSettings metadata_settings;
   NodeSettings data_settings;
+  NodeSettings client_settings;
 };
 
 class ClusterDirectory {

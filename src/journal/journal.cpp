@@ -160,10 +160,6 @@ void Journal::run_when_durable(Callback callback) {
   implementation_->get_leader().run_when_durable(std::move(callback));
 }
 
-Task<> Journal::wait_for_lease_renewal() {
-  return implementation_->get_leader().wait_for_lease_renewal();
-}
-
 void Journal::resign() {
   implementation_->get_leader().resign();
 }

@@ -79,10 +79,6 @@ class Journal {
 
   // Invokes `callback` when wait_until_durable() would complete, in one order with its waiters.
   void run_when_durable(Callback callback);
-  // Completes once an entry that is sent after the call is stored, at the latest the next
-  // heartbeat. Unlike the leader lease, that proves leadership even if this node's clock has
-  // stopped.
-  Task<> wait_for_lease_renewal();
   // Ends the term soon. Records that are not stored by then are lost.
   void resign();
   // True if no other node can have led since the last stored record.

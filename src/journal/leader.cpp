@@ -138,11 +138,6 @@ void Leader::run_when_durable(Callback callback) {
   barriers_.push_back(std::move(barrier));
 }
 
-Task<> Leader::wait_for_lease_renewal() {
-  const LocalTime call_time = runtime_.get_time();
-  while (last_append_time_ <= call_time) co_await entry_stored_.wait();
-}
-
 // An entry ends where a captured state does, so that the snapshot matches the entry's index.
 Entry Leader::build_entry() {
   Entry entry;

@@ -28,7 +28,6 @@ class Leader {
   void append_record(std::string record);
   Task<> wait_until_durable();
   void run_when_durable(Callback callback);
-  Task<> wait_for_lease_renewal();
   void resign() { has_resigned_ = true; }
   [[nodiscard]] bool has_leader_lease() const {
     return is_satisfied({.record_count = 0, .call_time = runtime_.get_time()});

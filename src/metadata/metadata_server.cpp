@@ -6,7 +6,7 @@
 #include "metadata/restore/restore_service.h"
 #include "metadata/servers/handover_policy.h"
 #include "metadata/state/snapshot.h"
-#include "protocol/clock_readings.pb.h"
+#include "metadata/term_clocks.h"
 #include "protocol/link.pb.h"
 #include "rpc/server.h"
 
@@ -14,7 +14,6 @@ namespace leasefs::metadata {
 namespace {
 
 constexpr Duration kLocateTimeout = 2s;
-constexpr size_t kMaxLeaderReadingCount = 8;
 
 Status check_options(const MetadataServerOptions& options) {
   if (options.lease <= 0s || options.failure_timeout <= 0s || options.mirror_count == 0 ||
@@ -60,11 +59,6 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
 
  private:
   // The clock of a term had reached `time` at `receive_time`.
-  struct LeaderReading {
-    ClusterTime time = 0;
-    LocalTime receive_time;
-  };
-
   Status apply_record(std::string_view record) override {
     RETURN_IF_ERROR(apply_serialized_record(state_, record));
     return state_.legacy.check_exact();
@@ -113,10 +107,7 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
 
   int64_t get_leader_time() override { return term_ ? term_->get_time() : 0; }
   void record_leader_time(uint64_t term, int64_t time) override {
-    leader_readings_[term] = {time, runtime_.get_time()};
-    if (leader_readings_.size() > kMaxLeaderReadingCount) {
-      leader_readings_.erase(leader_readings_.begin());
-    }
+    term_clocks_.record_leader_time(term, time);
   }
 
   void add_link_handlers() {
@@ -145,26 +136,22 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
     if (!term_) co_return make_standby_error();
     pb::Probe::Reply reply;
     reply.set_term(term_->number);
+    reply.set_is_clock_trusted(runtime_.is_clock_trusted());
     reply.set_client_count(state_.clients.size());
     reply.set_residence_ns((runtime_.get_time() - call.channel->get_last_arrival_time()).count());
     reply.set_time(term_->get_time());
     if (reply.time() > state_.settings.time_ceiling()) {
       co_return make_error(ErrorCode::kRetryLater, "the cluster time has passed its ceiling");
     }
-    if (call.request.should_confirm_term()) co_await journal_.wait_for_lease_renewal();
+    if (call.request.should_confirm_term()) {
+      service_->get_term().write_record({});
+      co_await journal_.wait_until_durable();
+    }
     co_return reply;
   }
 
   Task<Result<rpc::Response<pb::ReadClocks>>> read_clocks(rpc::Call<pb::ReadClocks> /*call*/) {
-    pb::ReadClocks::Reply reply;
-    for (const auto& [term, last] : leader_readings_) {
-      const Duration elapsed = runtime_.get_time() - last.receive_time;
-      pb::ReadClocks::Reading& reading = *reply.add_readings();
-      reading.set_term(term);
-      reading.set_earliest(last.time + (elapsed - get_max_drift(elapsed)).count());
-      reading.set_latest(std::numeric_limits<ClusterTime>::max());
-    }
-    co_return reply;
+    co_return term_clocks_.read_clocks(state_.settings);
   }
 
   Runtime& runtime_;
@@ -173,7 +160,7 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
   State state_;
   Condition activated_;
   HandoverPolicy handover_policy_;
-  std::map<uint64_t, LeaderReading> leader_readings_;  // By term.
+  TermClockReader term_clocks_{runtime_};
   journal::Journal journal_;
   std::optional<ActiveService> service_;
   std::optional<RestoreService> restore_service_;

@@ -4,6 +4,8 @@
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
+#include "metadata/term_clocks.h"
+
 namespace leasefs::metadata {
 namespace {
 
@@ -35,6 +37,7 @@ Term::Term(Runtime& runtime, journal::Journal& journal, State& state,
   stored::Settings& settings = *record.add_mutations()->mutable_set_settings() = state.settings;
   settings.set_longest_lease_ns(std::max(settings.longest_lease_ns(), options.lease.count()));
   settings.set_time_ceiling(get_ticket_horizon() + kCeilingStep.count());
+  add_term_clock(settings, runtime, number, first_time_, start_time_);
   if (settings.cluster_id() == 0) {
     settings.set_cluster_id(runtime.generate_random() | 1);
     settings.set_copy_bytes_per_second(kDefaultCopyBytesPerSecond);
@@ -113,6 +116,8 @@ ClusterTime Term::issue_expiry() {
 
 void Term::maintain_settings() {
   issue_expiry();
+  if (const auto settings = correct_wall_clock_offset(state.settings, runtime))
+    write_settings(*settings);
   if (state.settings.longest_lease_ns() > options.lease.count() && get_time() > inherited_expiry_) {
     stored::Settings settings = state.settings;
     settings.set_longest_lease_ns(options.lease.count());

@@ -1,35 +1,27 @@
 """A paused data server has no peer whose clock can show the expiry of a ticket."""
 
 import contextlib
+import time
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
 from cluster.test_stopped_clocks import StoppableClock
-from support.build import BINARY
 from support.client import ClientError
 from support.cluster import Cluster
 from support.processes import pause_process, wait_until
 from support.protocol import ManualSession, Protocol
-from support.releases import get_release_binary
-
-# Not strict: the request races with the expiry of the ticket on the stopped clock.
-UNVERIFIED_EXPIRY = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="no reachable clock shows the pause")
 
 
-@pytest.mark.parametrize("peer_kind", [
-    "running", pytest.param("stopped", marks=UNVERIFIED_EXPIRY),
-    pytest.param("earlier_release", marks=UNVERIFIED_EXPIRY)])
+@pytest.mark.parametrize("peer_kind", ["running", "stopped"])
 def test_data_server_without_a_peer_clock_refuses_an_expired_ticket(
         start_cluster: Callable[..., Cluster], work_directory: Path, peer_kind: str) -> None:
     cluster = start_cluster(
         data_servers=2, metadata_servers=1, is_partitionable=True, lease="10s",
-        binary=get_release_binary("8280f62") if peer_kind == "earlier_release" else BINARY)
+        trust_clock="false")
     clock = StoppableClock(work_directory)
     paused_nodes = ["ds0", "ds1"] if peer_kind == "stopped" else ["ds0"]
-    cluster.binary = BINARY
     cluster.kill_nodes("mds0", *paused_nodes)
     cluster.start_node("mds0")
     with clock.apply_to_new_processes(cluster):
@@ -38,7 +30,7 @@ def test_data_server_without_a_peer_clock_refuses_an_expired_ticket(
     protocol = Protocol(cluster.start_client())
     session = ManualSession(protocol)
     layout = session.open_file("/file")
-    session.write_transaction("/file", layout, b"in time")
+    commit_request = session.write_transaction("/file", layout, b"in time")
     address = cluster.read_node_config("ds0")["listen_address"]
     expiry = int(protocol.decode_ticket(layout["ticket"])["expiry"])
     with contextlib.ExitStack() as partition:
@@ -49,6 +41,10 @@ def test_data_server_without_a_peer_clock_refuses_an_expired_ticket(
             partition.enter_context(cluster.firewall.partition(paused_nodes, ["mds0"]))
             wait_until(lambda: int(protocol.call_metadata_server("Probe", {})["time"]) > expiry,
                        "the ticket expires")
-        with contextlib.suppress(ClientError):
+        # Clocks that have stopped together confirm each other, until the ticket expires on them.
+        if peer_kind == "stopped":
+            time.sleep(10)
+        with pytest.raises(ClientError):
             protocol.send_read(address, layout["ticket"])
-            raise AssertionError("ds0 has accepted the expired ticket")
+        with pytest.raises(ClientError):
+            session.commit_transaction(commit_request)

@@ -14,12 +14,6 @@ from support.cluster import Cluster
 from support.processes import pause_process, wait_until
 from support.protocol import ManualSession, Protocol
 
-# Not strict: the deposed server answers probes only until it resigns, 3 s after the pause.
-# With a reachable peer, the test fails only if the deposed server answers before that peer.
-DEPOSED_CLOCK_SOURCE = pytest.mark.xfail(
-    strict=False, raises=AssertionError,
-    reason="the data server trusts the stopped clock of the deposed metadata server")
-
 
 def list_accepted_requests(
         start_cluster: Callable[..., Cluster], work_directory: Path, is_clock_shared: bool,
@@ -31,7 +25,8 @@ def list_accepted_requests(
     """
     # With a third reachable server, a repair's copy request would raise the file's epoch on ds0.
     cluster = start_cluster(
-        data_servers=2 if is_peer_reachable else 4, is_partitionable=True, lease="6s")
+        data_servers=2 if is_peer_reachable else 4, is_partitionable=True, lease="6s",
+        trust_clock="false")
     unreachable_names = ["mds1", "mds2", *cluster.list_nodes("etcd"),
                          *([] if is_peer_reachable else cluster.list_nodes("ds")[1:])]
     clock = StoppableClock(work_directory)
@@ -71,9 +66,7 @@ def list_accepted_requests(
 
 
 @pytest.mark.parametrize(("is_clock_shared", "is_peer_reachable"), [
-    (False, True),
-    pytest.param(True, True, marks=DEPOSED_CLOCK_SOURCE),
-    pytest.param(True, False, marks=DEPOSED_CLOCK_SOURCE)])
+    (False, True), (True, True), (True, False)])
 def test_deposed_metadata_server_validates_no_expired_ticket(
         start_cluster: Callable[..., Cluster], work_directory: Path, is_clock_shared: bool,
         is_peer_reachable: bool) -> None:

@@ -43,12 +43,8 @@ class StoppableClock:
                 file.write(struct.pack("q", time.monotonic_ns() - start_ns))
 
 
-def expect_race(reason: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 def test_data_server_refuses_a_ticket_that_expired_during_its_pause(start_cluster, work_directory):
-    cluster = start_cluster(data_servers=2, is_partitionable=True, lease="6s")
+    cluster = start_cluster(data_servers=2, is_partitionable=True, lease="6s", trust_clock="false")
     clock = StoppableClock(work_directory)
     cluster.kill_nodes("ds0")
     with clock.apply_to_new_processes(cluster):
@@ -73,7 +69,7 @@ def test_data_server_refuses_a_ticket_that_expired_during_its_pause(start_cluste
 @pytest.mark.parametrize("fault", ["metadata_outage", "isolation", "failover"])
 def test_data_server_with_a_stopped_clock_refuses_reads_and_writes(
         start_cluster: Callable[..., Cluster], work_directory: Path, fault: str) -> None:
-    cluster = start_cluster(data_servers=2, is_partitionable=True, lease="6s")
+    cluster = start_cluster(data_servers=2, is_partitionable=True, lease="6s", trust_clock="false")
     clock = StoppableClock(work_directory)
     cluster.kill_nodes("ds0")
     with clock.apply_to_new_processes(cluster):
@@ -104,7 +100,7 @@ def test_data_server_with_a_stopped_clock_refuses_reads_and_writes(
 @pytest.mark.parametrize("paused_name", ["ds1", "ds2"])
 def test_valid_ticket_is_accepted_without_metadata_servers_and_one_peer(
         start_cluster: Callable[..., Cluster], paused_name: str) -> None:
-    cluster = start_cluster(data_servers=3, lease="30s")
+    cluster = start_cluster(data_servers=3, lease="30s", trust_clock="false")
     protocol = Protocol(cluster.start_client())
     session = ManualSession(protocol)
     layout = session.open_file("/file")
@@ -141,7 +137,7 @@ def read_commit_from_during_pause(cluster: Cluster, clock: StoppableClock, name:
 
 
 def test_client_reads_a_commit_from_during_its_pause(start_cluster, work_directory):
-    cluster = start_cluster(is_partitionable=True, lease="30s")
+    cluster = start_cluster(is_partitionable=True, lease="30s", trust_clock="false")
     for index in range(RACE_ATTEMPT_COUNT):
         clock = StoppableClock(work_directory)
         assert read_commit_from_during_pause(cluster, clock, f"paused{index}") == b"new"
@@ -180,7 +176,22 @@ def test_write_after_a_clock_stop_and_a_restart_of_all_servers_wins_or_fails(clu
     check_order_after_clock_stop_and_failover(cluster, cluster.list_nodes("ds"))
 
 
-@expect_race("no restarted server has the clock of the previous term")
 def test_write_after_a_clock_stop_and_a_restart_of_the_standbys_too_wins_or_fails(cluster):
     check_order_after_clock_stop_and_failover(
         cluster, cluster.list_nodes("mds") + cluster.list_nodes("ds"))
+
+
+def test_restart_of_all_servers_fails_no_commit(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(trust_clock="false")
+    clients = [cluster.start_client() for _ in range(4)]
+    for index in range(3):
+        handles = [client.open_file(f"/file{index}", "w") for client in clients]
+        for handle in handles:
+            handle.write(100, b"ready")
+        cluster.kill_nodes(*cluster.list_nodes())
+        for rank, handle in enumerate(handles):
+            handle.write(0, b"rank%d" % rank)
+        cluster.start_all_nodes()
+        for handle in reversed(handles):
+            handle.close()
+        assert clients[0].read_file(f"/file{index}")[:5] == b"rank3"

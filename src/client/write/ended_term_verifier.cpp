@@ -11,7 +11,8 @@ namespace {
 constexpr size_t kServerCountPerQuery = 4;
 constexpr Duration kMaxQueryTimeout = 16s;
 constexpr Duration kRetryDelay = 200ms;
-// For servers that do not answer, from the first answer of one that lacks the term's clock.
+// For servers that do not answer, from the first answer of a data server that lacks the term's
+// clock.
 constexpr Duration kPendingServerTimeout = 10s;
 
 }  // namespace
@@ -41,6 +42,8 @@ Task<Status> EndedTermVerifier::finish_verification(Duration timeout) {
 }
 
 Task<> EndedTermVerifier::verify_term(uint64_t term) {
+  const bool are_clocks_trusted = link_.are_clocks_trusted(term);
+  runtime_.reach_fault_point("ended_term_unverified");
   Evidence evidence;
   std::optional<LocalTime> deadline;
   for (Duration timeout = DataServerLink::kPingTimeout;;) {
@@ -48,21 +51,19 @@ Task<> EndedTermVerifier::verify_term(uint64_t term) {
     evidence = co_await collect_evidence(term, timeout);
     if (evidence.is_conclusive) break;
     const LocalTime now = runtime_.get_time();
-    if (evidence.has_answer) {
+    if (evidence.has_data_server_answer) {
       if (!deadline) deadline = now + kPendingServerTimeout;
       if (!evidence.is_server_pending || now >= *deadline) break;
     }
     if (now - start_time >= timeout) timeout = std::min(2 * timeout, kMaxQueryTimeout);
     co_await sleep_for(runtime_, kRetryDelay);
   }
-  // A lower bound can contradict the interval, but cannot confirm it.
-  if (!evidence.is_conclusive) {
-    evidence.clock_error = (co_await query_metadata_server(term)).clock_error;
-  }
   if (evidence.clock_error != 0s) {
     link_.record_clock_violation(evidence.clock_error);
-  } else if (!evidence.is_conclusive) {
-    spdlog::warn("the stamps of term {} stay unverified: no data server has its clock", term);
+  } else if (!evidence.is_conclusive && !evidence.has_agreeing_estimate && !are_clocks_trusted) {
+    spdlog::warn("the stamps of term {} cannot be verified: no server confirms its clock", term);
+    ++failure_count_;
+    violation_count_at_failure_ = link_.get_clock_violation_count();
   }
   --running_count_;
   finished_.notify_all();
@@ -78,6 +79,13 @@ Task<EndedTermVerifier::Evidence> EndedTermVerifier::collect_evidence(uint64_t t
       tasks.push_back(query_server(*servers[index], term, timeout, evidence));
     }
     std::ignore = co_await wait_for_all(runtime_, std::move(tasks));
+    if (evidence.is_conclusive || index > kServerCountPerQuery) continue;
+    // After a restart of all servers, no further data server has the clock either.
+    std::vector<Task<Status>> metadata_tasks;
+    for (rpc::ChannelPointer& channel : link_.connect_to_all_servers()) {
+      metadata_tasks.push_back(query_metadata_server(std::move(channel), term, timeout, evidence));
+    }
+    std::ignore = co_await wait_for_all(runtime_, std::move(metadata_tasks));
   }
   co_return evidence;
 }
@@ -86,43 +94,47 @@ Task<Status> EndedTermVerifier::query_server(DataServerLink& server, uint64_t te
                                              Duration timeout, Evidence& evidence) {
   const LocalTime send_time = runtime_.get_time();
   const auto reply = co_await server.read_clocks(timeout);
-  if (!reply) {
-    // An earlier version lacks the method, so a retry would only delay commits.
-    evidence.is_conclusive |= has_error(reply, ErrorCode::kNotSupported);
-    evidence.is_server_pending |= server.is_up();
-    co_return Status();
-  }
-  compare_readings(*reply, term, send_time, evidence);
+  if (reply) compare_readings(*reply, term, send_time, evidence);
+  evidence.has_data_server_answer |= reply.has_value();
+  evidence.is_server_pending |= !reply && server.is_up();
   co_return Status();
 }
 
-Task<EndedTermVerifier::Evidence> EndedTermVerifier::query_metadata_server(uint64_t term) {
-  Evidence evidence;
+Task<Status> EndedTermVerifier::query_metadata_server(rpc::ChannelPointer channel, uint64_t term,
+                                                      Duration timeout, Evidence& evidence) {
   const LocalTime send_time = runtime_.get_time();
-  // An earlier version lacks the method.
-  if (const auto reply = co_await link_.call<pb::ReadClocks>({}, kNoTimeout)) {
-    compare_readings(*reply, term, send_time, evidence);
-  }
-  co_return evidence;
+  const auto response = co_await channel->call<pb::ReadClocks>({}, timeout);
+  if (response) compare_readings(response->reply, term, send_time, evidence);
+  evidence.is_server_pending |= !response;
+  co_return Status();
 }
 
 void EndedTermVerifier::compare_readings(const pb::ReadClocks::Reply& reply, uint64_t term,
                                          LocalTime send_time, Evidence& evidence) const {
-  evidence.has_answer = true;
-  // If the server has missed `term`, the interval of an earlier one shows the same clock stop.
   for (const pb::ReadClocks::Reading& reading : std::views::reverse(reply.readings())) {
+    const pb::ClockSource source = reading.source();
+    // If a data server has missed `term`, the interval of an earlier one shows the same clock stop.
+    const bool is_comparable =
+        source == pb::CLOCK_SOURCE_PROBES ? reading.term() <= term : reading.term() == term;
     const auto at_send = link_.get_clock().get_interval(reading.term(), send_time);
     const auto at_receipt = link_.get_clock().get_interval(reading.term(), runtime_.get_time());
-    if (reading.term() > term || !at_send || !at_receipt) continue;
-    evidence.is_conclusive = true;
+    if (!is_comparable || !at_send || !at_receipt) continue;
     const Duration lag(reading.earliest() - at_receipt->latest);
     const Duration lead(at_send->earliest - reading.latest());
-    if (lag > rpc::kClockErrorTolerance) evidence.clock_error = lag;
-    // Without has_fallen_behind, it is the data server's own clock that has stopped.
-    if (lead > rpc::kClockErrorTolerance && reading.has_fallen_behind()) {
+    const bool is_lagging = lag > rpc::kClockErrorTolerance;
+    const bool is_leading = lead > rpc::kClockErrorTolerance;
+    if (is_lagging && source != pb::CLOCK_SOURCE_WALL_CLOCK) {
+      evidence.clock_error = lag;
+    } else if (source == pb::CLOCK_SOURCE_JOURNAL_ENTRY || source == pb::CLOCK_SOURCE_WALL_CLOCK) {
+      evidence.has_agreeing_estimate |= !is_lagging && !is_leading;
+      continue;
+    } else if (is_leading &&
+               (source == pb::CLOCK_SOURCE_SAME_MACHINE || reading.has_fallen_behind())) {
+      // Without has_fallen_behind, it is a data server's own clock that has stopped.
       evidence.clock_error = -lead;
     }
-    break;
+    evidence.is_conclusive = true;
+    return;
   }
 }
 

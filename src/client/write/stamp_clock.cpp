@@ -89,6 +89,11 @@ Task<Status> StampClock::verify_stamps(uint64_t probe_number, uint64_t violation
   CO_RETURN_IF_ERROR(co_await link_.wait_for_sample(probe_number, timeout));
   CO_RETURN_IF_ERROR(co_await ended_terms_.finish_verification(timeout));
   if (get_violation_count() == violation_count) co_return Status();
+  if (ended_terms_.is_failure_latest()) {
+    co_return make_error(ErrorCode::kIo,
+                         "their order among other clients' writes is unknown, because no server "
+                         "confirms the clock of the previous metadata server");
+  }
   co_return make_error(ErrorCode::kIo,
                        "their order among other clients' writes is unknown, because the metadata "
                        "server's clock moved by {:+.6f} s against this machine's",

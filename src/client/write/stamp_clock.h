@@ -59,8 +59,11 @@ class StampClock {
   // Counts a large write call, and returns how many the client has lately made per second.
   double count_large_call();
 
-  // Increases with each reading that contradicts the clock. See journal/clock-violations.md.
-  [[nodiscard]] uint64_t get_violation_count() const { return link_.get_clock_violation_count(); }
+  // Increases with each reading that contradicts the clock, and with each term whose stamps cannot
+  // be verified. See journal/clock-violations.md.
+  [[nodiscard]] uint64_t get_violation_count() const {
+    return link_.get_clock_violation_count() + ended_terms_.get_failure_count();
+  }
   // Runs in the background. Call it early in a new term, because the intervals of old ones widen.
   void verify_ended_terms() { ended_terms_.start_verification(); }
   // Starts a probe that tests the stamps taken so far, unless one has started since the last stamp.

@@ -76,6 +76,12 @@ Task<> ExpiryVerifier::fetch_peers(rpc::ChannelPointer metadata_channel) {
 }
 
 Future<ExpiryVerifier::TimeBound> ExpiryVerifier::request_time(const pb::Ticket& ticket) {
+  const rpc::MetadataLink* link = server_.admission.get_link();
+  if (link != nullptr && link->are_clocks_trusted(ticket.term())) {
+    Promise<TimeBound> promise(server_.runtime);
+    promise.set_value(0);  // The admission has compared the expiry with the local clock.
+    return promise.get_future();
+  }
   RequestQueue& queue = queues_by_term_[ticket.term()];
   Future<TimeBound> future = queue.promises.emplace_back(server_.runtime).get_future();
   if (queue.promises.size() == 1) schedule_query(ticket.term());
@@ -155,17 +161,14 @@ Task<ExpiryVerifier::TimeBound> ExpiryVerifier::query_time(uint64_t term) {
       co_await query.call_finished.wait(hedge_delay);
     }
   }
-  // With a single data server, or only earlier releases, I/O must continue during a failover too.
-  const auto has_only_local_clock = [&] {
-    return has_server_map_ && query.unsupported_count == peer_count;
-  };
+  // With a single data server, I/O must continue during a failover too.
   while (!query.time && query.calls.get_task_count() > 0 && !query.has_term_ended &&
-         !has_only_local_clock() && get_metadata_channel() == metadata_channel &&
+         !is_only_data_server() && get_metadata_channel() == metadata_channel &&
          server_.runtime.get_time() < deadline) {
     co_await query.call_finished.wait(kMinHedgeDelay);
   }
   if (query.time) co_return *query.time;
-  if (has_only_local_clock()) co_return 0;
+  if (is_only_data_server()) co_return 0;
   co_return make_error(query.has_term_ended ? ErrorCode::kFenced : ErrorCode::kNotReady,
                        "the data server reaches no other server with the clock of term {}", term);
 }
@@ -176,15 +179,18 @@ Task<> ExpiryVerifier::query_source(size_t source_index, Query& query) {
   if (source_index < peers_.size()) {
     const rpc::ChannelPointer channel = get_peer_channel(peers_[source_index]);
     const auto response = co_await channel->call<pb::ReadClocks>({}, kQueryTimeout);
-    if (has_error(response, ErrorCode::kNotSupported)) ++query.unsupported_count;
     if (response) {
       for (const pb::ReadClocks::Reading& reading : response->reply.readings()) {
         if (reading.term() == query.term) time = reading.latest();
       }
     }
-  } else if (const auto reply = co_await metadata_query_.request_result()) {
-    if (reply->term() == query.term) time = reply->time();
-    query.has_term_ended = reply->term() > query.term;
+  } else {
+    // A deposed server's clock may have stopped. An only data server does not wait for the proof.
+    auto& probes = is_only_data_server() ? metadata_query_ : confirmed_metadata_query_;
+    if (const auto reply = co_await probes.request_result()) {
+      if (reply->term() == query.term) time = reply->time();
+      query.has_term_ended = reply->term() > query.term;
+    }
   }
   if (time && !query.time) {
     query.time = time;

@@ -11,6 +11,7 @@ namespace leasefs::data {
 
 // The clock sources are a few other data servers, and then the metadata server. So I/O continues
 // during a failover, and adds no load to the metadata server. Concurrent requests share a query.
+// There is none if this machine's clock and that of the ticket's term are both trusted.
 class ExpiryVerifier {
  public:
   // An upper bound of a term's time at an instant after request_time().
@@ -43,13 +44,13 @@ class ExpiryVerifier {
     uint64_t term = 0;
     Condition call_finished;
     std::optional<ClusterTime> time;
-    size_t unsupported_count = 0;  // The peers of releases without READCLOCKS.
     bool has_term_ended = false;
     TaskScope calls;
   };
 
   Task<> fetch_peers(rpc::ChannelPointer metadata_channel);
   [[nodiscard]] rpc::ChannelPointer get_metadata_channel() const;
+  [[nodiscard]] bool is_only_data_server() const { return has_server_map_ && peers_.empty(); }
   rpc::ChannelPointer get_peer_channel(Peer& peer);
   Task<> run_query(uint64_t term);
   void schedule_query(uint64_t term);

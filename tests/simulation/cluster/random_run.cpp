@@ -177,6 +177,10 @@ class RandomRun {
     for (uint64_t count = random_.draw_integer(1, 5); count > 0; --count) {
       cluster_.add_client(std::bind_front(&Workload::run_application, &workload_));
     }
+    // Random runs stop no clock, so half of the machines trust theirs.
+    const auto select_trust = [](Node& node) { node.set_clock_trusted(node.get_index() % 2 == 0); };
+    for (const Machine* machine : cluster_.list_servers()) select_trust(machine->get_node());
+    for (const auto& machine : cluster_.get_client_machines()) select_trust(machine->get_node());
     injector_.emplace(cluster_, workload_, draw_fault_options(random_, kind_.is_tolerable));
     simulator_.run_task(injector_->inject_faults(kFaultPhaseDuration));
     cluster_.get_network().set_options({});

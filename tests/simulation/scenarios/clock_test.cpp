@@ -1,4 +1,5 @@
 // Monotonic clocks that stop, as in a paused virtual machine.
+#include "protocol/clock_readings.pb.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace leasefs::simulation {
@@ -147,6 +148,16 @@ class UnverifiedStampScenario : public ClockScenario {
     ASSERT_THAT(run_task(writer_->write_text(0, "later")), is_ok());
   }
   [[nodiscard]] const Machine& get_writer_machine() const { return writer_->machine; }
+  // With kPowerLoss, only wall clocks relate the new processes to the previous term.
+  void restart_all_servers(CrashKind kind, Duration wall_clock_step = 0s) {
+    for (Machine* machine : cluster.list_servers()) {
+      machine->start_process();
+      machine->crash_process(kind);
+      machine->get_node().step_wall_clock(wall_clock_step);
+    }
+    simulator.run_for(2s);
+    for (Machine* machine : cluster.list_servers()) machine->start_process();
+  }
   Status commit_write() { return run_task(writer_->file->sync_file()); }
 
  private:
@@ -173,6 +184,73 @@ TEST_F(UnverifiedStampScenario, FailsAfterAClockStopAndARestartOfEveryDataServer
 TEST_F(UnverifiedStampScenario, CommitsAfterARestartOfEveryDataServer) {
   restart_data_servers(0);
   EXPECT_THAT(commit_write(), is_ok());
+}
+
+TEST_F(UnverifiedStampScenario, CommitsAfterARestartOfAllServersWhateverTheirWallClocks) {
+  restart_all_servers(CrashKind::kKill, 1h);
+  EXPECT_THAT(commit_write(), is_ok());
+}
+
+TEST_F(UnverifiedStampScenario, FailsAfterAShortClockStopAndARestartOfAllServers) {
+  restart_all_servers(CrashKind::kKill);
+  stop_clock(get_writer_machine(), 30ms);
+  EXPECT_THAT(commit_write(), fails_with(ErrorCode::kIo));
+}
+
+TEST_F(UnverifiedStampScenario, CommitsAfterARebootOfAllServers) {
+  restart_all_servers(CrashKind::kPowerLoss);
+  EXPECT_THAT(commit_write(), is_ok());
+}
+
+TEST_F(UnverifiedStampScenario, FailsAfterAClockStopAndARebootOfAllServers) {
+  restart_all_servers(CrashKind::kPowerLoss);
+  stop_clock(get_writer_machine());
+  EXPECT_THAT(commit_write(), fails_with(ErrorCode::kIo));
+}
+
+TEST_F(UnverifiedStampScenario, FailsIfNoServerConfirmsTheClock) {
+  restart_all_servers(CrashKind::kPowerLoss, 1h);
+  const Status status = commit_write();
+  ASSERT_THAT(status, fails_with(ErrorCode::kIo));
+  EXPECT_THAT(status.error().message, HasSubstr("no server confirms the clock"));
+  EXPECT_EQ(read_file(), "ready");
+}
+
+class TrustedClockScenario : public UnverifiedStampScenario {
+ protected:
+  TrustedClockScenario() {
+    for (Machine* machine : cluster.list_servers()) machine->get_node().set_clock_trusted(true);
+  }
+};
+
+TEST_F(TrustedClockScenario, StampsOfTrustedClocksNeedNoConfirmation) {
+  get_writer_machine().get_node().set_clock_trusted(true);
+  restart_all_servers(CrashKind::kPowerLoss, 1h);
+  EXPECT_THAT(commit_write(), is_ok());
+}
+
+TEST_F(TrustedClockScenario, StampsOfAnUntrustedClientStillNeedIt) {
+  restart_all_servers(CrashKind::kPowerLoss, 1h);
+  EXPECT_THAT(commit_write(), fails_with(ErrorCode::kIo));
+}
+
+TEST_F(ClockScenario, DataServersReadNoClocksOnlyIfTheirsAndTheMetadataServersAreTrusted) {
+  const auto query_count = std::make_shared<size_t>();
+  cluster.get_monitor().observe_requests<pb::ReadClocks>(
+      [query_count](const auto&, const auto&) { ++*query_count; });
+  Client& client = add_client();
+  for (const bool trusts_data_servers : {false, true}) {
+    for (const bool trusts_metadata_server : {false, true}) {
+      for (const auto& machine : cluster.get_data_machines()) {
+        machine->get_node().set_clock_trusted(trusts_data_servers);
+      }
+      cluster.find_active_server()->get_node().set_clock_trusted(trusts_metadata_server);
+      simulator.run_for(1s);
+      *query_count = 0;
+      ASSERT_THAT(write_and_sync(client, "data"), is_ok());
+      EXPECT_EQ(*query_count == 0, trusts_data_servers && trusts_metadata_server);
+    }
+  }
 }
 
 TEST_F(ClockScenario, StampOfATermThatNoDataServerHasProbedCommits) {

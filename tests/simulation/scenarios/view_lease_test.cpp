@@ -81,6 +81,15 @@ TEST_F(ViewLeaseScenario, ReaderSeesEachCommitAndTruncateWithoutASync) {
   EXPECT_EQ(read_text(reader), std::string("abcdefghijklmnop\0", 17));
 }
 
+TEST_F(ViewLeaseScenario, ReadsOfAFileWithoutWritersNeedNoMetadataServer) {
+  write_file(connect_client(), "data");
+  Client& reader = add_reader();
+  reader.machine.get_node().set_clock_trusted(true);
+  set_blocked_from_metadata_servers(reader.machine, true);
+  for (int index = 0; index < 10; ++index) EXPECT_EQ(read_text(reader), "data");
+  set_blocked_from_metadata_servers(reader.machine, false);
+}
+
 TEST_F(ViewLeaseScenario, ReadsOfAFileWithoutWritersNeedOnlyOneProbeEach) {
   write_file(connect_client(), "data");
   Client& reader = add_reader();
