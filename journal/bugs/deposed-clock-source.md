@@ -1,4 +1,4 @@
-# A deposed metadata server's stopped clock validates expired tickets (open)
+# A deposed metadata server's stopped clock validated expired tickets
 
 **Found by.** An independent tester, a model.
 
@@ -23,8 +23,10 @@ A metadata server of an earlier release ignores the field and overrides as befor
 
 **Test.** `test_deposed_metadata_server_does_not_override_a_peer`.
 
-## The metadata server answers before any peer (open)
+## The metadata server answers before any peer (fixed)
 
 If no peer answers within the hedge delay, or the metadata server was the last source, `query_source` still accepts an unconfirmed PROBE. Such writes cannot be committed.
 Confirming the term there was considered and not built. That source serves all I/O of a server whose peers are down or slow, so each request would wait up to 200 ms for a heartbeat
 entry, or force an append to etcd, and would stall during each election in etcd. There was no time to measure that under load.
+
+It was [built later](../trusted-clocks.md#a-deposed-metadata-server-as-the-clock-source), with a forced append.

@@ -1,4 +1,4 @@
-# Writes at a memory limit abort the program (open)
+# Writes at a memory limit aborted the program
 
 ## Found
 
@@ -6,7 +6,7 @@ By an independent tester, a model. Writes under `RLIMIT_AS` ended in `SIGABRT`, 
 
 ## Cause
 
-The client handles no failed allocation: neither the `mmap` of the buffer pool nor `std::bad_alloc`. The effect on files
+The client handled no failed allocation: neither the `mmap` of the buffer pool nor `std::bad_alloc`. The effect on files
 is that of a killed client.
 
 ## Failed attempts
@@ -40,15 +40,30 @@ needs buffer allocation that can fail before a write has any effect, and reserve
 
 ## Fix of the regressions
 
-The check, the early arenas and the early resolver threads are removed, so the abort is back. It also occurs in narrow
+The check, the early arenas and the early resolver threads are removed, so the abort was back. It also occurred in narrow
 ranges of higher limits, where the arenas leave almost nothing: from 400 to 599 MiB free in steps of 1 MiB, 43 of 800 runs
 aborted, the highest at 548 MiB. With a2f51fa, 31 aborted and 19 were still running after 2 s. The ranges differ slightly:
 421 and 485 MiB now abort in each run. The probe maps 562 MiB instead of 561, and rounds its limit down to whole MiB.
+
+## Fix
+
+A reserve, which `leasefs_connect` maps before any arena exists (`common/memory_reserve`). A failed `mmap` of the buffer pool takes pages from it, and a failed
+`new` frees parts of it and tries again, so nothing unwinds. A call starts only if the reserve could serve its buffers, and otherwise returns `ENOMEM`; commits and
+closes may use the rest. Read-ahead, compression and the growth of batches stop while the reserve is in use. Unlike the checks above, it makes no system call while the
+reserve is full, and refuses no small transfer because of the arenas.
+
+| Step | `write_at_memory_limit`, which lowers the limit to 0 |
+| --- | --- |
+| Only address space, which the handler unmaps | Aborted: above its limit, a process gains nothing by unmapping |
+| Each thread also creates its arena at its start | 14 of 15 runs aborted. Wrong guess: the failing thread was the caller, whose main arena cannot grow. |
+| Also 2 MiB of heap blocks, which the handler frees first | 15 of 15 returned `ENOMEM` |
+
+`transfer_near_memory_limit` passed at all 51 limits from 0 to 150 MiB. The library still aborts if the reserve runs out, as when other threads take what it frees.
 
 ## Test
 
 In `tests/unit/api/`. Find 1: `test_small_transfer_succeeds_under_a_high_address_space_limit`. Find 2:
 `test_concurrent_reads_under_a_memory_limit_succeed`. Both fail with the check.
 
-Expected failures for the abort: `test_write_at_a_memory_limit_does_not_abort`,
-`test_transfers_near_a_memory_limit_succeed_or_return_enomem` and `test_close_with_an_exhausted_heap_does_not_abort`.
+For the abort, and no longer expected failures: `test_write_at_a_memory_limit_does_not_abort`,
+`test_transfers_near_a_memory_limit_succeed_or_return_enomem` and `test_close_with_an_exhausted_heap_does_not_abort`, which now requires success. Their README row is fixed.

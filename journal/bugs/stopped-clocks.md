@@ -1,4 +1,4 @@
-# A node acts on a stopped clock until its next message (partly fixed)
+# A node acts on a stopped clock until its next message (fixed, with limits)
 
 **Found by** a review of the manual, by a model. All cases show on real processes, whose monotonic clock is held back by the
 length of their pause, as in a paused virtual machine.
@@ -92,9 +92,9 @@ in which I/O must continue. Servers of earlier releases have no READCLOCKS; amon
 
 **Tests.** `test_data_server_refuses_a_ticket_that_expired_during_its_pause` and the two after it; `ClockPeerTest`.
 
-## Open
+## A restart of every server (fixed later)
 
-It has an expected failure in `tests/cluster/test_stopped_clocks.py`.
+The [fix](../trusted-clocks.md) journals the offset of each term's clock. The first attempt:
 
 | Case | Attempt | Result |
 | --- | --- | --- |
