@@ -17,6 +17,14 @@ def pad_page(content):
     return content.ljust(PAGE_SIZE, b".")
 
 
+def read_after_accepting_loss(path):
+    """The bytes in which the page differed from the file may have had stores, and give EIO."""
+    with expect_error(errno.EIO):
+        path.read_bytes()
+    os.setxattr(path, "system.leasefs.accept_loss", b"1")
+    return path.read_bytes()
+
+
 def expect_lost_stores(descriptor, mapping):
     """Closes both arguments."""
     with expect_error(errno.EIO):
@@ -38,8 +46,8 @@ def check_store_into_an_outdated_page_fails(first, second):
             os.write(writer, b"BBBBBBBB")
         mapping[:] = stored_bytes
         expect_lost_stores(descriptor, mapping)
-        for directory in (first, second):
-            assert (directory / "file").read_bytes() == pad_page(b"BBBBBBBB")
+        assert read_after_accepting_loss(second / "file") == pad_page(b"BBBBBBBB")
+        assert (first / "file").read_bytes() == pad_page(b"BBBBBBBB")
 
 
 def check_store_does_not_replace_a_later_uncommitted_write(first, second):
@@ -50,7 +58,7 @@ def check_store_does_not_replace_a_later_uncommitted_write(first, second):
     with open_descriptor(second / "file") as writer:
         os.write(writer, b"NEW")
         expect_lost_stores(descriptor, mapping)
-    assert (second / "file").read_bytes() == pad_page(b"NEW")
+    assert read_after_accepting_loss(second / "file") == pad_page(b"NEW")
 
 
 def check_lost_store_marks_the_file_as_incomplete(first, second):
@@ -66,7 +74,7 @@ def check_lost_store_marks_the_file_as_incomplete(first, second):
     with expect_error(errno.EIO):
         os.close(descriptor)
     with open_descriptor(second / "file") as writer:
-        os.write(writer, b"ab")
+        os.write(writer, pad_page(b"ab"))
     os.rename(second / "file", second / "renamed")
 
 
