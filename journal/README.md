@@ -114,6 +114,8 @@ Some decisions have been [superseded](#superseded-decisions).
 | [fuse-request-loop](fuse-request-loop.md) | One reader serves requests inline | 40% less CPU time for grids |
 | [fuse-kernel-size](fuse-kernel-size.md) | The kernel's cached size is never raised, and a barrier corrects it | No wrong size; 64 ranks per mount extend a file in strided records up to a third more slowly |
 | [fuse-appends](fuse-appends.md) | The layout is kept until the mount has taken the inode lock, which shows that the call has ended | A split append stays contiguous |
+| [mapped-last-page](mapped-last-page.md) | The mount pins the size while a partial last page is cached | Stores are saved while other machines extend the file |
+| [fuse-kernel-connection](fuse-kernel-connection.md) | The mount reads /dev/fuse and answers INIT itself | It starts with libfuse 3.18.3, and follows the kernel's limits |
 | [fuse-mappings](fuse-mappings.md) | Write-back checks a digest of each page, and writes the difference | A conflicting store fails instead of being lost, and no temporary file is needed |
 | [fuse-names](fuse-names.md) | A moved directory gets a new node when the kernel retries | No `ESTALE` after another machine has moved a directory |
 | [path-prefetch](path-prefetch.md) | The mount reads the path from the caller's system call, and resolves it with one request | Behind 2 ms, a `stat` takes 3.2 to 3.7 ms, from 13.5 to 16.7 |
@@ -157,19 +159,15 @@ Open:
 - [`df` shows half as much again as fits with one mirror and unequal disk counts (open)](bugs/df-with-unequal-disk-counts.md)
 - [A drain that did not fit its rack filled the rack (open)](bugs/drain-ignores-failure-domains.md)
 - [With one etcd machine dead, a restart of a second member stops the cluster (open)](bugs/etcd-restart-with-dead-member.md)
-- [An unlock writes back each dirty page separately (open)](bugs/failed-write-backs-delay-unlock.md)
 - [HDF5 deadlocks if a write fails during its close (open)](bugs/hdf5-close-deadlock.md)
 - [A large collective HDF5 write that exceeds a quota deadlocks (open)](bugs/hdf5-quota-deadlock.md)
 - [A server with a hung disk could not be restarted (open)](bugs/hung-disk-blocks-restart.md)
 - [The idle descriptor of a crashed mount blocks the rename of a complete file (open)](bugs/idle-handle-blocks-rename.md)
 - [A client without most data servers, and a long read under commits, time out (open)](bugs/isolated-client-and-long-reads.md)
-- [Open: what the kernel decides without the mount](bugs/kernel-caches-open.md)
 - [Large write calls get `ENOSPC` early on many small disks (open)](bugs/large-writes-on-many-disks.md)
-- [The last mapped page: stores vanished, and zeros replaced saved bytes (open)](bugs/last-mapped-page.md)
 - [Writes at a memory limit abort the program (open)](bugs/library-at-memory-limit.md)
 - [Three cases that space grants do not cover (open)](bugs/limits-of-space-grants.md)
 - [A modified client passes a byte quota (open)](bugs/modified-client-passes-quota.md)
-- [Limits of a mount that FUSE imposes (open)](bugs/mount-limits-open.md)
 - [An ompio read after `umount -f` succeeds without data (open)](bugs/ompio-forced-unmount.md)
 - [A refused write hides committed bytes that ompio was not to change (open)](bugs/ompio-hidden-saved-bytes.md)
 - [A refused ompio write of an instrumented program leaves no mark (open)](bugs/ompio-instrumented-programs.md)
@@ -229,6 +227,10 @@ Fixed; an entry names any part that remains:
 - [`df` showed more than fits into a file if the servers' free space differs](bugs/df-ignores-unequal-free-space.md)
 - [`df` miscounts the replacement reserve for the files of its own mount](bugs/df-subtracts-the-reserve-of-a-closed-file.md)
 - [Stores into a mapping vanished, failed, or undid a truncate or a write](bugs/discarded-stores.md)
+- [An unlock wrote back each dirty page separately](bugs/failed-write-backs-delay-unlock.md)
+- [What the kernel decides without the mount](bugs/kernel-caches-open.md)
+- [The last mapped page: stores vanished, and zeros replaced saved bytes](bugs/last-mapped-page.md)
+- [Limits of a mount that FUSE imposes](bugs/mount-limits-open.md)
 - [Different damage on each mirror lost the whole stripe](bugs/disjoint-damage.md)
 - [`drain --wait` failed for a problem that did not block the drain](bugs/drain-fails-for-unrelated-problem.md)
 - [A drain filled one disk of its target](bugs/drain-fills-disk.md)

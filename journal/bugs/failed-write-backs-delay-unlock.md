@@ -1,4 +1,4 @@
-# An unlock writes back each dirty page separately (open)
+# An unlock wrote back each dirty page separately
 
 **Found by.** An independent tester, a model.
 
@@ -8,7 +8,6 @@
 at a time. Each takes a journal write, for its commit or for its mark. For 650 pages on a loaded machine, the unlock took 7 to 10 s on a full cluster and 13 to 15 s on an empty one.
 The result is right in both cases.
 
-**Fix.** None was tried. A write-back of the whole file before the invalidation would combine adjacent pages. It needs another call of the daemon into its own mount, and a conflict
-in one page would then fail its neighbors too. One mark for several failed pages would let the kernel drop pages before their loss is recorded.
+**Fix.** [A write-back of the whole file](../mapped-last-page.md#the-unlock) precedes the invalidation.
 
-**Test.** `test_unlock_needs_no_journal_record_for_each_page` in tests/applications/test_failed_write_backs.py is expected to fail.
+**Test.** `test_unlock_needs_no_journal_record_for_each_page` in tests/applications/test_failed_write_backs.py.

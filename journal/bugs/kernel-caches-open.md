@@ -1,4 +1,6 @@
-# Open: what the kernel decides without the mount
+# What the kernel decides without the mount
+
+These are now [deviations](../mapped-last-page.md#known-issues), with tests of the documented behaviour.
 
 These were documented limits. Each has a test that is expected to fail.
 

@@ -1,4 +1,6 @@
-# The last mapped page: stores vanished, and zeros replaced saved bytes (open)
+# The last mapped page: stores vanished, and zeros replaced saved bytes
+
+[A pin of the size](../mapped-last-page.md) has since replaced the mechanisms below, and closed the last case.
 
 An independent tester, a model, found the first three in [the fix for stores past the cached size](discarded-stores.md#past-the-cached-size).
 I found the fourth while looking for their twins. None needs a fault. The tests are in `tests/applications/test_mapped_stores.py`.
@@ -90,7 +92,7 @@ Cost: one request for a growth from an unaligned size of a file that is open wit
 
 Test: `test_store_during_a_slow_extension_is_saved_or_reported`.
 
-## Two machines extend the page at once (open)
+## Two machines extend the page at once
 
 A store into another machine's zeros past the cached size is still lost without an error if the store precedes the end of a local extension, and:
 

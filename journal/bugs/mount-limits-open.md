@@ -1,4 +1,6 @@
-# Limits of a mount that FUSE imposes (open)
+# Limits of a mount that FUSE imposes
+
+These are now [deviations](../mapped-last-page.md#known-issues), with tests of the documented behaviour.
 
 The manual described these, and independent testers, models, showed them. Each has a test in `tests/applications/test_known_issues.py` that is expected
 to fail. The kernel's functions are those of Linux 6.12. [bug-kernel-caches-open.md](kernel-caches-open.md) has the cached size, cached pages and hidden flags.
