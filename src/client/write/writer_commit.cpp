@@ -140,10 +140,15 @@ Task<Status> Writer::wait_until_committable(Stamp last_stamp) {
   co_await clock.wait_until_passed(last_stamp);
   if (!violation_count) co_return Status();
   if (probe_number == 0) probe_number = clock.start_verification();
+  const LocalTime start_time = layout_.get_runtime().get_time();
   Status status;
   do {
     status = co_await clock.verify_stamps(probe_number, *violation_count,
                                           layout_.get_operation_timeout());
+    if (has_error(status, ErrorCode::kTimeout)) {
+      layout_.get_lease()->get_wait_log().record_wait(layout_.get_runtime().get_time() - start_time,
+                                                      "a clock reading", status.error().message);
+    }
   } while (has_error(status, ErrorCode::kTimeout) && layout_.get_status() &&
            layout_.waits_through_outages());
   co_return status;

@@ -104,7 +104,7 @@ ActiveRequest::Clock::time_point ActiveRequest::get_hold_end() const {
 }
 
 // EINTR says that nothing has happened, and programs repeat the call. After close(), they take it
-// for success. So a call that may still take effect reports ETIMEDOUT, as after operation_timeout.
+// for success. So a call that may still take effect reports ETIMEDOUT.
 std::optional<int> ActiveRequest::abandon() {
   const MutexLock lock(hold_mutex_);
   if (Clock::now() < hold_end_) return std::nullopt;

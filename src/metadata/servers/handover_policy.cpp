@@ -41,7 +41,8 @@ bool are_most_servers_silent(const Term& term, const DataServers& servers) {
   size_t server_count = 0;
   size_t silent_count = 0;
   for (const RegisteredServer& server : servers.get_servers()) {
-    if (term.state.get_server(server.id).is_removed()) continue;
+    const stored::Server& record = term.state.get_server(server.id);
+    if (record.is_removed() || record.is_draining()) continue;
     ++server_count;
     if (is_silent(term, server)) ++silent_count;
   }

@@ -185,6 +185,19 @@ TEST_F(SilenceScenario, SilenceDuringAGeneralOutageDoesNotCount) {
   expect_saved_writes(writer);
 }
 
+TEST_F(SilenceScenario, StoppedServersThatAreDrainingAreNoGeneralOutage) {
+  add_silent_writer();
+  for (const auto& server : std::span(cluster.get_data_machines()).first(3)) {
+    pb::SetDraining::Request request;
+    request.set_server_name(server->get_name());
+    request.set_is_draining(true);
+    ASSERT_THAT(run_task(cluster.call_as_operator<pb::SetDraining>(request)), is_ok());
+    server->crash_process();
+  }
+  simulator.run_for(kEvictionTimeout);
+  EXPECT_EQ(get_status().client_count(), 0);
+}
+
 TEST_F(SilenceScenario, RecallRevokesNothingDuringAGeneralOutage) {
   Client& writer = add_client();
   ASSERT_THAT(run_task(writer.write_text(0, "first")), is_ok());
