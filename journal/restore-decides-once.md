@@ -36,14 +36,28 @@ that were to be deleted, including the inference of rewrites.
 | Keep that code for the replay | Exact, and nothing is deleted |
 | Refuse a journal with untrimmed records | It refuses every cluster that was stopped within a second of a `close` |
 | Replay without the records, and let each trim correct the version | Exact once a stripe is trimmed. Otherwise a replica with the higher true version would skip a commit |
-| The same, with 32 records without effect before the untrimmed ones, and idempotent commits and truncates | Chosen: 70 lines |
+| The same, with 32 records without effect before the untrimmed ones, and idempotent commits and truncates | Chosen: 100 lines |
 
-One window remains. If a trim covers all of a stripe's records by the replay's count but not by the true one, the replay drops the last record.
-That loses a commit only if no replica has saved it, which takes a crash of the old release under load as its last act. The upgrade steps stop the clients first.
+A trim can cover all of a stripe's records by the replay's count and not by the true one. Replicas save a record within a second, so only a trim after that time ends the padding.
+A commit is lost only if, in addition, its replicas had not saved it by then and the old release crashed as its last act. The upgrade steps stop the clients first.
 
 A first version sent every padded file with an open writer to lost+found. The fixtures of formats 3 to 5 have such a file, so the replicas now report
 whether the backup's writers have a later record. A second version tolerated a replica that is ahead only by an abort record just in clusters without an earlier restore.
 The random history found the file that this misplaces: the abort of stale batches can follow a backup.
+
+### Review
+
+A model that had not written the code found these defects on running clusters. `test_restore_review.py` has their tests.
+
+| Defect | Fix |
+| --- | --- |
+| A mount that survived the restore kept its view, whose change count was above the backup's, and read old bytes | A restore advances the change counts |
+| After a wrong backup, a repair removed the replicas that alone had the batches of a later commit | Surplus replicas with fewer uncommitted batches are the ones that are retired |
+| A paused archiver appended the records of a new cluster, whose journal had the same id 0 | Each new leader starts a new file, after the check of the cluster id |
+| A recovered file returned older bytes for lost writes, for a stale stripe, and for a commit that only some stripes had saved | `may_mix_versions`: all of it gives `EIO` until `accept-loss` |
+| A replica with only an abort record outranked the data of an earlier history | A replica that never had data loses |
+| Two restores with one number merged different files | The second disk is refused |
+| Restoring the archive directory after a mistake restored the mistake | The command and the manual name the earlier file. The newest one stays the default, as after any later loss of etcd |
 
 ## Measurements
 

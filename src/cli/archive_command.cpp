@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kEntryWaitTimeout = 5s;
 // While the entries have no records.
 constexpr Duration kIdlePollInterval = 200ms;
-constexpr Duration kArchiveRetryDelay = 1s;
+constexpr Duration kArchiveRetryDelay = 250ms;
 
 // The state of an unfinished restore is no better a backup than the one that it was made from.
 bool is_worth_archiving(const metadata::stored::Settings& settings) {
@@ -75,7 +75,7 @@ class ArchiveCommand {
       auto increment = store_.get_runtime().run_task(reader.read_increment(kEntryWaitTimeout));
       is_catching_up_ = increment && !increment->records().empty();
       if (!increment) {
-        report_outage(increment.error());
+        if (!has_error(increment, ErrorCode::kNotActive)) report_outage(increment.error());
         if (journal::is_transient(increment.error())) continue;
         return std::nullopt;
       }

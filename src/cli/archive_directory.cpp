@@ -171,6 +171,14 @@ Result<journal::Backup> load_backup(std::filesystem::path path) {
     }
     path /= names.back().format_name();
     spdlog::info("restoring {}", path.string());
+    const uint32_t number = names.back().restore_number;
+    const auto earlier = std::find_if(names.rbegin(), names.rend(), [&](const ArchiveName& name) {
+      return name.restore_number != number;
+    });
+    if (earlier != names.rend()) {
+      spdlog::warn("that file follows restore {}; to undo that restore, name the file {}", number,
+                   (path.parent_path() / earlier->format_name()).string());
+    }
   }
   ASSIGN_OR_RETURN(const std::string bytes, system::read_file(path));
   Result<journal::Backup> backup = bytes.starts_with(kArchiveMagic) ? decode_archive(bytes, path)

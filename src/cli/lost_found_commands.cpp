@@ -21,6 +21,7 @@ Json describe_lost_file(const pb::ListLostFiles::Entry& entry) {
           {"cause", absl::AsciiStrToLower(pb::LostFile::Cause_Name(file.cause()))},
           {"size_bytes", entry.size()},
           {"stored_bytes", entry.stored_bytes()},
+          {"may_mix_versions", entry.may_mix_versions()},
           {"mode", is_in_backup ? fmt::format("{:04o}", file.mode() & ALLPERMS) : ""},
           {"owner", is_in_backup ? fmt::format("{}:{}", file.user_id(), file.group_id()) : ""},
           {"path", file.path()}};

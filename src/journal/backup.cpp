@@ -53,7 +53,11 @@ Task<Result<Backup>> BackupReader::read_backup(uint64_t minimum_index) {
 }
 
 Task<Result<Backup>> BackupReader::read_increment(Duration wait) {
+  const uint64_t writer_id = replayer_.get_position().writer_id;
   CO_RETURN_IF_ERROR(co_await replayer_.replay_entries(wait));
+  if (replayer_.get_position().writer_id != writer_id) {
+    co_return make_error(ErrorCode::kNotActive, "the journal has a new leader");
+  }
   co_return take_backup();
 }
 

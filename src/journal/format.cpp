@@ -67,6 +67,7 @@ Result<Message> decode_message(std::string_view bytes) {
 void LogPosition::advance_to(const Entry& entry, size_t stored_size) {
   index = entry.index();
   term = entry.term();
+  writer_id = entry.writer_id();
   leader_lease = Duration(entry.leader_lease_ns());
   handover_peer_count = entry.handover_peer_count();
   if (entry.snapshot_index() > snapshot.index) {

@@ -20,6 +20,7 @@ struct LogPosition {
   uint64_t bytes_since_snapshot = 0;
   std::optional<uint64_t> journal_id;  // See Snapshot.
   uint32_t handover_peer_count = 0;    // See Entry.
+  uint64_t writer_id = 0;              // Likewise; 0 for a snapshot.
 
   void advance_to(const Entry& entry, size_t stored_size);
 };

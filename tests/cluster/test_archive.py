@@ -55,7 +55,8 @@ def test_archive_outlasts_faults_and_restores_every_file(start_cluster: StartClu
         wait_until(lambda: list_archive_files(cluster)[-1] != last_file, "a new file is started")
     files.write_range("/file0", 100, 5 * MIB)
     wait_until_archived(cluster)
-    assert len(list_archive_files(cluster)) == 2
+    archive_files = list_archive_files(cluster)
+    assert len(archive_files) == 2
 
     cluster.kill_nodes(*cluster.list_nodes())
     replace_etcd(cluster)
@@ -64,7 +65,7 @@ def test_archive_outlasts_faults_and_restores_every_file(start_cluster: StartClu
     assert finish_restore(cluster)["lost_found_file_count"] == 0
     files.verify_files()
     wait_until_archived(cluster)
-    assert archiver.poll() is None and len(list_archive_files(cluster)) == 3
+    assert archiver.poll() is None and list_archive_files(cluster)[:2] == archive_files
 
 
 def test_archive_undoes_the_restore_of_an_old_backup(start_cluster: StartCluster) -> None:

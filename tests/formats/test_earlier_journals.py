@@ -1,6 +1,7 @@
 """Journals, backups and restores that an earlier release has left unfinished."""
 
 import os
+import time
 from pathlib import Path
 
 import pytest
@@ -84,6 +85,27 @@ def test_commits_with_untrimmed_records_survive(start_cluster: StartCluster, cra
         files.write_range(path, 1000, 3 * MIB)
     files.verify_without_each_server()
     wait_until_fsck_passes(cluster)
+
+
+@pytest.mark.parametrize("crash_delay", [0, 0.6])
+def test_commit_that_no_replica_has_saved_survives(start_cluster: StartCluster,
+                                                   crash_delay: float) -> None:
+    """The replicas save the first commit's records after a second; the delay includes the trim."""
+    cluster = start_release(start_cluster, LAST_FORMAT_5_RELEASE)
+    mounted = MountedFiles(cluster)
+    mounted.get_local_path("/file").touch()
+    mounted.get_local_path("/file").chmod(0o600)
+    mounted.write_range("/file", 0, 1000)
+    time.sleep(1.1)
+    mounted.write_range("/file", 500, 1000)
+    time.sleep(crash_delay)
+    cluster.kill_nodes("mds0", *cluster.list_nodes("ds"))
+    mounted.mount.process.kill()
+    files = mounted.take_expected_files()
+
+    cluster.binary = BINARY
+    cluster.start_all_nodes()
+    files.verify_files()
 
 
 @pytest.mark.parametrize("commit", ["abdb37c", "8280f62", LAST_FORMAT_5_RELEASE])

@@ -28,6 +28,7 @@ void encode_replica_state(const ReplicaState& state, pb::InventoryEntry& entry) 
   entry.set_last_layout_id(get_last_layout_id(summary));
   entry.set_truncate_epoch(summary.min_epoch);
   entry.set_truncate_size(summary.truncate_size);
+  entry.set_has_lost_extents(summary.lost_extents != nullptr);
   pb::UncommittedTransaction* last = nullptr;
   for (const auto& [id, batch] : state.get_uncommitted_batches()) {
     if (!last || last->layout_id() != id.layout_id || last->transaction() != id.transaction) {

@@ -6,9 +6,8 @@
 namespace leasefs::metadata {
 namespace {
 
-// A restore advances the cluster time and every epoch by these for each step of the restore number.
+// A restore advances the cluster time by this for each step of the restore number.
 constexpr Duration kRestoreTimeGap = std::chrono::years(2);
-constexpr uint64_t kRestoreEpochGap = uint64_t{1} << 32;
 // Leaves 92 of the 292 representable years of cluster time for operation.
 constexpr uint32_t kMaxRestoreNumber = 100;
 
@@ -117,6 +116,7 @@ Result<std::string> prepare_restored_state(const journal::Backup& backup,
   }
   for (auto& [file_id, file] : state.files) {
     file.placement.epoch += gap_count * kRestoreEpochGap;
+    file.change_count = restore.number() * kRestoreIdGap;  // Above every view of a surviving mount.
     file.has_stale_batches |= !std::exchange(file.aborted_layout_ids, {}).empty();
   }
   state.replica_merges.clear();

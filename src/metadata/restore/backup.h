@@ -10,6 +10,8 @@
 namespace leasefs::metadata {
 
 inline constexpr std::chrono::days kMinRestoredRetention{7};
+// A restore advances every epoch by this for each step of the restore number.
+inline constexpr uint64_t kRestoreEpochGap = uint64_t{1} << 32;
 
 // Returns the settings at the end of `backup`, without building its state.
 Result<stored::Settings> read_settings(const journal::Backup& backup);

@@ -1,5 +1,6 @@
 #include "metadata/restore/file_matching.h"
 
+#include "metadata/restore/backup.h"
 #include "protocol/striping_inference.h"
 
 namespace leasefs::metadata {
@@ -13,8 +14,24 @@ uint64_t get_history_number(const pb::InventoryEntry& entry) {
   return std::max<uint64_t>(entry.restore_number(), entry.last_layout_id() / kRestoreIdGap);
 }
 
-std::pair<uint64_t, uint64_t> get_replica_rank(const ReportedReplica* replica) {
-  return {get_history_number(replica->entry), replica->entry.version()};
+// A replica with only abort records has no content that could replace that of another history.
+std::tuple<bool, uint64_t, uint64_t> get_replica_rank(const ReportedReplica* replica) {
+  const pb::InventoryEntry& entry = replica->entry;
+  return {entry.visible_bytes() > 0 || entry.truncate_epoch() > 0, get_history_number(entry),
+          entry.version()};
+}
+
+uint64_t count_uncommitted_batches(const pb::InventoryEntry& entry) {
+  uint64_t batch_count = 0;
+  for (const auto& transaction : entry.uncommitted()) batch_count += transaction.batch_count();
+  return batch_count;
+}
+
+// True if the replica has more uncommitted transactions than `records` commit.
+bool has_unrecorded_batches(const pb::InventoryEntry& entry,
+                            std::span<const StripeRecord> records) {
+  return std::cmp_greater(entry.uncommitted_size(),
+                          std::ranges::count(records, pb::RECORD_COMMIT, &StripeRecord::kind));
 }
 
 bool has_committed_batches(const pb::InventoryEntry& entry, const StripeRecord& record) {
@@ -75,6 +92,7 @@ void add_unknown_file(stored::Record& record, const File& file, pb::LostFile::Ca
   creation.mutable_attributes()->set_access_time_ns(wall_time_ns);
   creation.mutable_attributes()->set_modify_time_ns(wall_time_ns);
   creation.mutable_attributes()->set_change_time_ns(wall_time_ns);
+  creation.mutable_file()->mutable_view()->set_change_count(file.change_count);
   creation.mutable_file()->set_mirror_count(file.mirror_count);
   *creation.mutable_file()->mutable_placement() = encode_placement(file.placement);
   pb::LostFile& lost_file = *record.add_mutations()->mutable_put_lost_file();
@@ -92,9 +110,13 @@ struct FileMatcher::Comparison {
   bool has_new_placement = false;
   bool is_changed = false;
   bool lacks_data = false;
+  bool may_mix_versions = false;  // A stripe may have older bytes than the others.
+  // The lowest truncate_epoch of the stripes that must have the record of any later truncate.
+  uint64_t min_truncate_epoch = UINT64_MAX;
   // Of the best replica of each stripe.
   uint64_t end_offset = 0;
   uint64_t visible_bytes = 0;
+  uint64_t lagging_stripe_count = 0;            // Pending records add to their visible bytes.
   std::pair<uint64_t, uint64_t> last_truncate;  // Its epoch and size.
 };
 
@@ -142,7 +164,7 @@ bool FileMatcher::is_matching(const File& file, const pb::InventoryEntry& entry)
 }
 
 void FileMatcher::compare_stripe(const File& file, uint32_t index,
-                                 std::span<const ReportedReplica* const> replicas,
+                                 std::vector<const ReportedReplica*> replicas,
                                  Comparison& comparison) const {
   const Stripe& stripe = file.stripes[index];
   const auto adopt_version = [&](uint64_t version, uint32_t restore_number) {
@@ -157,9 +179,11 @@ void FileMatcher::compare_stripe(const File& file, uint32_t index,
     return adopt_version(0, 0);
   }
   const auto get_rank = [&](const ReportedReplica* replica) {
-    return std::pair(get_replica_rank(replica), is_matching(file, replica->entry));
+    return std::tuple(get_replica_rank(replica), is_matching(file, replica->entry),
+                      count_uncommitted_batches(replica->entry), replica->server_id);
   };
-  const ReportedReplica* best = std::ranges::max(replicas, {}, get_rank);
+  std::ranges::sort(replicas, std::greater(), get_rank);
+  const ReportedReplica* best = replicas.front();
   const bool is_stripe_matching = is_matching(file, best->entry);
   const bool keeps_version = is_stripe_matching && best->entry.version() <= stripe.version;
   if (!keeps_version) adopt_version(best->entry.version(), best->entry.restore_number());
@@ -167,9 +191,24 @@ void FileMatcher::compare_stripe(const File& file, uint32_t index,
     const bool is_stale =
         is_from_backup(file, best->entry) && best->entry.version() < stripe.version;
     (is_stale ? comparison.lacks_data : comparison.is_changed) = true;
+    comparison.may_mix_versions |= is_stale && best->entry.visible_bytes() > 0;
+  }
+  // Uncommitted batches may belong to a commit whose record only other stripes have saved.
+  const size_t pending_count = keeps_version ? stripe.version - best->entry.version() : 0;
+  comparison.may_mix_versions |=
+      best->entry.has_lost_extents() ||
+      ((best->entry.visible_bytes() > 0 || pending_count > 0) &&
+       has_unrecorded_batches(best->entry, std::span(stripe.records).last(pending_count)));
+  if (stripe.version > 0 || best->entry.truncate_epoch() > 0) {
+    comparison.min_truncate_epoch =
+        std::min(comparison.min_truncate_epoch, best->entry.truncate_epoch());
   }
   comparison.end_offset = std::max(comparison.end_offset, best->entry.end_offset());
-  comparison.visible_bytes += best->entry.visible_bytes();
+  if (pending_count > 0) {
+    ++comparison.lagging_stripe_count;
+  } else {
+    comparison.visible_bytes += best->entry.visible_bytes();
+  }
   comparison.last_truncate = std::max(comparison.last_truncate,
                                       {best->entry.truncate_epoch(), best->entry.truncate_size()});
 
@@ -178,7 +217,12 @@ void FileMatcher::compare_stripe(const File& file, uint32_t index,
     const pb::InventoryEntry& entry = replica->entry;
     if (keeps_version ? is_matching(file, entry) && entry.version() <= stripe.version
                       : get_replica_rank(replica) == get_replica_rank(best)) {
-      states[replica->server_id] = pb::REPLICA_IN_SYNC;
+      // A repair removes any surplus, and a later backup may commit the batches of the best ones.
+      const bool is_surplus =
+          states.size() >= file.mirror_count &&
+          count_uncommitted_batches(entry) < count_uncommitted_batches(best->entry);
+      states.try_emplace(replica->server_id,
+                         is_surplus ? pb::REPLICA_RETIRED : pb::REPLICA_IN_SYNC);
     } else if (entry.version() == 0 ||
                get_history_number(entry) == get_history_number(best->entry)) {
       states.try_emplace(replica->server_id, pb::REPLICA_RETIRED);
@@ -234,9 +278,14 @@ File FileMatcher::make_unknown_file(Striping striping,
   }
   StripePlacement stripe{.changed_epoch = 1};
   place_replicas(stripe, states);
+  // A surviving mount may know the file, with the epoch and the change count of any earlier
+  // history.
+  const uint64_t restore_number = term_.state.settings.restore().number();
+  const uint64_t epoch = (restore_number - first.file_id() / kRestoreIdGap) * kRestoreEpochGap;
   return {.id = first.file_id(),
+          .change_count = restore_number * kRestoreIdGap,
           .mirror_count = term_.options.mirror_count,
-          .placement = {.epoch = truncate_epoch + 1,
+          .placement = {.epoch = std::max(epoch, truncate_epoch) + 1,
                         .stripe_unit = striping.stripe_unit,
                         .stripes = StripeMap(std::vector(striping.stripe_count, stripe))},
           .stripes = SparseArray<Stripe>(striping.stripe_count)};
@@ -289,10 +338,15 @@ FileDecision FileMatcher::decide_file(FileId file_id,
     *change.mutable_placement() = state.encode_stored_placement(comparison.placement);
   }
   stored::AdoptReplicas& adoption = comparison.adoption;
+  const bool is_truncated =
+      file == &unknown_file || truncate_epoch + epoch_gap_ > file->placement.epoch;
   if (differs) {
-    const bool is_truncated = truncate_epoch + epoch_gap_ > file->placement.epoch;
     adoption.set_size(std::max(comparison.end_offset, is_truncated ? truncate_size : file->size));
-    adoption.set_hole_bytes(adoption.size() - std::min(adoption.size(), comparison.visible_bytes));
+    const uint64_t unit = file->placement.stripe_unit;
+    const uint64_t row_count = adoption.size() / (unit * file->stripes.size()) + 1;
+    const uint64_t data_bytes =
+        comparison.visible_bytes + comparison.lagging_stripe_count * row_count * unit;
+    adoption.set_hole_bytes(adoption.size() - std::min(adoption.size(), data_bytes));
   }
   if (adoption.ByteSizeLong() > 0) {
     adoption.set_file_id(file_id);
@@ -300,7 +354,12 @@ FileDecision FileMatcher::decide_file(FileId file_id,
   }
   if (differs) {
     // A hole may be a stripe that no server has reported.
-    add_loss(record, file_id, std::max<uint64_t>(adoption.size(), 1));
+    stored::AddLoss& loss = add_loss(record, file_id, std::max<uint64_t>(adoption.size(), 1));
+    if (comparison.may_mix_versions ||
+        (is_truncated && comparison.min_truncate_epoch < truncate_epoch)) {
+      *loss.mutable_unrecorded_range() = encode_range({0, loss.lost_end()});
+      loss.set_unrecorded_stamp(term_.get_time());
+    }
   }
   return decision;
 }

@@ -40,8 +40,7 @@ class FileMatcher {
   [[nodiscard]] bool is_from_backup(const File& file, const pb::InventoryEntry& entry) const;
   [[nodiscard]] bool is_matching(const File& file, const pb::InventoryEntry& entry) const;
   void compare_stripe(const File& file, uint32_t index,
-                      std::span<const ReportedReplica* const> replicas,
-                      Comparison& comparison) const;
+                      std::vector<const ReportedReplica*> replicas, Comparison& comparison) const;
   [[nodiscard]] std::optional<Striping> find_striping(
       std::span<const ReportedReplica> replicas) const;
   [[nodiscard]] File make_unknown_file(Striping striping,

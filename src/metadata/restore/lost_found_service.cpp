@@ -25,6 +25,7 @@ Result<pb::ListLostFiles::Reply> LostFoundService::list_files(
     *entry.mutable_file() = next->second;
     entry.set_size(file.size);
     entry.set_stored_bytes(file.size - file.allocation.hole_bytes);
+    entry.set_may_mix_versions(!get_losses(file).unrecorded_report_ids.empty());
   }
   return reply;
 }

@@ -20,6 +20,8 @@ constexpr Duration kProgressInterval = 1s;
 constexpr Duration kResignDelay = 200ms;
 constexpr Duration kCeilingInterval = 10s;
 constexpr size_t kMaxListedProblemCount = 20;
+// The ids of one restore differ by less, and those of two restores, which are random, by more.
+constexpr uint64_t kMaxAttemptCount = 1 << 16;
 
 Task<Result<rpc::Response<pb::GetServers>>> get_empty_server_map(
     rpc::Call<pb::GetServers> /*call*/) {
@@ -54,10 +56,28 @@ Task<> RestoreService::maintain_time_ceiling() {
   }
 }
 
+// Two restores with one number have issued the same ids to different files.
+Status RestoreService::check_unique_number(const pb::Register::Request& request) const {
+  const pb::RestoreIdentity& restore = request.restore();
+  for (const auto& [name, other] : registrations_) {
+    const auto [min_id, max_id] = std::minmax({restore.id(), other.restore.id()});
+    if (name == request.name() || !other.is_connected() ||
+        other.restore.number() != restore.number() || max_id - min_id < kMaxAttemptCount) {
+      continue;
+    }
+    return make_error(ErrorCode::kNotPermitted,
+                      "data server {} has joined another restore with the number {} than {}, so "
+                      "their ids conflict; only one of them can take part",
+                      request.name(), restore.number(), name);
+  }
+  return {};
+}
+
 // Its first registration after the restore completes the record.
 Status RestoreService::journal_server(const pb::Register::Request& request) {
   const State& state = term_.state;
   RETURN_IF_ERROR(check_registration(request, state.settings));
+  RETURN_IF_ERROR(check_unique_number(request));
   const auto known = std::ranges::find(state.servers, request.name(), &stored::Server::name);
   const bool is_new = known == state.servers.end() || known->is_removed();
   stored::Record record;
@@ -95,8 +115,8 @@ RestoreService::Outcome<pb::Register> RestoreService::register_server(
     channel->close();
   }
   const Status status = journal_server(request);
-  registrations_[request.name()] =
-      status ? Registration{call.channel} : Registration{.refusal = status.error().message};
+  registrations_[request.name()] = status ? Registration{call.channel, request.restore()}
+                                          : Registration{.refusal = status.error().message};
   CO_RETURN_IF_ERROR(status);
   co_await term_.wait_until_durable();
   pb::Register::Reply reply;

@@ -27,6 +27,7 @@ class RestoreService {
 
   struct Registration {
     rpc::ChannelPointer channel;  // Null if the last REGISTER was refused.
+    pb::RestoreIdentity restore;  // Of its disks.
     std::string refusal;
 
     [[nodiscard]] bool is_connected() const { return channel && channel->is_open(); }
@@ -41,6 +42,7 @@ class RestoreService {
   Outcome<pb::GetStatus> get_status(rpc::Call<pb::GetStatus> call);
   Outcome<pb::FinishRestore> finish_restore(rpc::Call<pb::FinishRestore> call);
 
+  [[nodiscard]] Status check_unique_number(const pb::Register::Request& request) const;
   Status journal_server(const pb::Register::Request& request);
   [[nodiscard]] std::string describe_absence(const std::string& name) const;
   // Fails with the servers and disks that are neither present nor abandoned.

@@ -3,6 +3,13 @@
 #include "metadata/state/record_applier.h"
 
 namespace leasefs::metadata {
+namespace {
+
+// The replicas of those releases saved a record within this time. An earlier trim may exclude the
+// last records although its version reaches the lower bound.
+constexpr Duration kLegacyRecordFlushDelay = 1s;
+
+}  // namespace
 
 Status LegacyReplay::check_exact() const {
   if (!has_awaited_server && adopted_file_ids.empty()) return {};
@@ -14,24 +21,37 @@ Status LegacyReplay::check_exact() const {
 }
 
 void RecordApplier::pad_legacy_stripe(FileId file_id, uint32_t index, Stripe& stripe) {
-  if (!has_unlisted_stripe_records(record_.format_version()) ||
-      !state_.legacy.padded_stripes.emplace(file_id, index).second) {
-    return;
-  }
+  if (!has_unlisted_stripe_records(record_.format_version())) return;
+  const auto [position, is_new] = state_.legacy.padded_stripes.try_emplace({file_id, index});
+  LegacyReplay::PaddedStripe& padded = position->second;
+  padded = {is_new ? stripe.version : padded.min_version + 1, record_.wall_time_ns()};
+  if (!is_new) return;
   stripe.version += kPaddingRecordCount;
   stripe.records.resize(stripe.records.size() + kPaddingRecordCount);
 }
 
 bool RecordApplier::trim_padded_stripe(File& file, uint32_t index, uint64_t version) {
+  const auto position = state_.legacy.padded_stripes.find({file.id, index});
   if (!has_unlisted_stripe_records(record_.format_version()) ||
-      !state_.legacy.padded_stripes.contains({file.id, index})) {
+      position == state_.legacy.padded_stripes.end()) {
     return false;
   }
+  LegacyReplay::PaddedStripe& padded = position->second;
   Stripe& stripe = file.stripes.edit_element(index);
-  if (version + kPaddingRecordCount >= stripe.version) {
+  if (version >= padded.min_version &&
+      record_.wall_time_ns() - kLegacyRecordFlushDelay.count() >= padded.append_time_ns) {
     stripe = {.version = version};
-    state_.legacy.padded_stripes.erase({file.id, index});
+    state_.legacy.padded_stripes.erase(position);
+    return true;
   }
+  // Each further record that the lower bound omits may stand for a record that is not trimmed.
+  padded.min_version = std::max(padded.min_version, version);
+  std::erase_if(stripe.records, is_padding);
+  const auto kept_count = static_cast<ptrdiff_t>(std::min<uint64_t>(
+      stripe.records.size(), padded.min_version - version + kPaddingRecordCount));
+  stripe.records.erase(stripe.records.begin(), stripe.records.end() - kept_count);
+  stripe.records.insert(stripe.records.begin(), kPaddingRecordCount, StripeRecord());
+  stripe.version = version + stripe.records.size();
   return true;
 }
 

@@ -6,6 +6,7 @@
 // above the version of every replica, which skips those that it has applied under a lower number.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include "common/result.h"
@@ -30,7 +31,12 @@ constexpr bool is_padding(const StripeRecord& record) {
 
 // What the replay has met since the last snapshot was loaded. It is not stored.
 struct LegacyReplay {
-  absl::btree_set<std::pair<FileId, uint32_t>> padded_stripes;
+  struct PaddedStripe {
+    uint64_t min_version = 0;    // A lower bound of its version in that release.
+    int64_t append_time_ns = 0;  // The wall time of its last record.
+  };
+
+  absl::btree_map<std::pair<FileId, uint32_t>, PaddedStripe> padded_stripes;
   // Their size or marks depend on rules for restores that this release lacks.
   absl::btree_set<FileId> adopted_file_ids;
   bool has_awaited_server = false;

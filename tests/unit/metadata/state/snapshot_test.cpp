@@ -208,21 +208,25 @@ TEST(SnapshotTest, SnapshotsAndBackupsKeepTheIncompleteMark) {
 
 TEST(SnapshotTest, StripeRecordsOfFormatVersion5FollowAPaddingUntilTheyAreTrimmed) {
   State state;
-  const auto apply = [&](const std::string& mutation) {
+  const auto apply = [&](const std::string& mutation, Duration time = 1s) {
     ASSERT_TRUE(apply_serialized_record(
-        state, serialize_record("format_version: 5 mutations { " + mutation + " }")));
+        state, serialize_record(fmt::format("format_version: 5 wall_time_ns: {} mutations {{ {} }}",
+                                            time.count(), mutation))));
   };
   ASSERT_TRUE(apply_serialized_record(state, serialize_record(kRecordText)));
   const File& file = state.files.at(5);
   apply("trim_records { file_id: 5 stripes: 0 versions: 10 }");
   apply("set_size { file_id: 5 size: 20 }");
   apply("set_size { file_id: 5 size: 10 }");
-  apply("trim_records { file_id: 5 stripes: 0 versions: 11 }");
-  EXPECT_EQ(file.stripes[0].get_trimmed_version(), 10);
-  EXPECT_EQ(file.stripes[0].version, 12 + kPaddingRecordCount);
-  EXPECT_EQ(std::ranges::count_if(file.stripes[0].records, is_padding), kPaddingRecordCount);
-  EXPECT_EQ(file.stripes[0].records.back().first_operand, 10);
-  apply("trim_records { file_id: 5 stripes: 0 versions: 15 }");
+  // The first version is below the lower bound, and the second follows the record too soon.
+  for (const auto& [version, time] : {std::pair(11U, 5s), std::pair(13U, 1s)}) {
+    apply(fmt::format("trim_records {{ file_id: 5 stripes: 0 versions: {} }}", version), time);
+    EXPECT_EQ(file.stripes[0].get_trimmed_version(), version);
+    EXPECT_EQ(file.stripes[0].version, version + kPaddingRecordCount + 2);
+    EXPECT_EQ(std::ranges::count_if(file.stripes[0].records, is_padding), kPaddingRecordCount);
+    EXPECT_EQ(file.stripes[0].records.back().first_operand, 10);
+  }
+  apply("trim_records { file_id: 5 stripes: 0 versions: 15 }", 5s);
   EXPECT_EQ(file.stripes[0].version, 15);
   EXPECT_TRUE(file.stripes[0].records.empty());
   EXPECT_TRUE(state.legacy.check_exact());
