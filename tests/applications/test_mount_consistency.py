@@ -67,6 +67,7 @@ def test_stores_beside_a_failed_descriptor_fail_visibly(cluster, lost_state):
         os.close(failed_descriptor)
     expect_lost_stores(descriptor, mapping)
     failed_mapping.close()
+    cluster.run_command("accept-loss", "/file")
     assert other_path.read_bytes() == b"..."
 
 

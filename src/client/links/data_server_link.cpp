@@ -6,7 +6,6 @@
 #include <numeric>
 
 #include "protocol/ticket_renewal.pb.h"
-#include "protocol/write_notices.pb.h"
 
 namespace leasefs::client {
 namespace {
@@ -225,17 +224,6 @@ Task<Result<pb::ReadClocks::Reply>> DataServerLink::read_clocks(Duration timeout
   rpc::ChannelPointer& channel = select_channel({});
   CO_ASSIGN_OR_RETURN(auto response, co_await call<pb::ReadClocks>(channel, {}, timeout));
   co_return std::move(response.reply);
-}
-
-Task<Status> DataServerLink::relay_notice(std::string ticket, uint64_t announced_end,
-                                          uint64_t transaction_number) {
-  pb::RelayNotice::Request request;
-  request.set_ticket(std::move(ticket));
-  request.set_announced_end(announced_end);
-  request.set_announced_transaction(transaction_number);
-  rpc::ChannelPointer& channel = select_channel({});
-  CO_RETURN_IF_ERROR(co_await call<pb::RelayNotice>(channel, request, kCallTimeout));
-  co_return Status();
 }
 
 // For a failed WRITE. Files leave a server whose own link is slow, so the first failures there must

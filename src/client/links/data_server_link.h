@@ -69,8 +69,6 @@ class DataServerLink {
   // Establishes the write channel, or gives up after a few seconds.
   Task<Status> connect();
   Task<Result<pb::ReadClocks::Reply>> read_clocks(Duration timeout);
-  Task<Status> relay_notice(std::string ticket, uint64_t announced_end,
-                            uint64_t transaction_number);
 
   // For the LinkMonitor.
 

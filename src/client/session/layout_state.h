@@ -63,6 +63,8 @@ class LayoutState {
   }
   [[nodiscard]] bool is_only_writer() const;
   [[nodiscard]] bool is_ticket_valid() const;
+  // Every write that was committed before the layout's latest view has a lower stamp.
+  [[nodiscard]] ClusterTime get_stamp_floor() const { return stamp_floor_; }
   // As StampClock::take_stamps(), and only if the metadata server allows it.
   std::optional<Stamp> take_stamps(size_t count);
   // As StampClock::take_leased_stamps(). The stamps exceed the layout's earlier ones.

@@ -14,12 +14,12 @@ void LossReporter::report_loss(const Layout& layout, const Writer& writer) {
 }
 
 void LossReporter::report_unwritten_ranges(const Layout& layout, const RangeSet& ranges,
-                                           LossEffect effect) {
+                                           LossEffect effect, ClusterTime max_stamp) {
   LossReport report;
   ByteRange hull;
   for (const ByteRange range : ranges.get_ranges()) {
     hull = hull.get_hull(range);
-    if (effect == LossEffect::kHidesOlderBytes) report.writes.push_back({range, INT64_MAX});
+    if (effect == LossEffect::kHidesOlderBytes) report.writes.push_back({range, max_stamp});
   }
   *report.request.mutable_lost_range() = encode_range(hull);
   report.request.set_is_incomplete(effect != LossEffect::kMayBeIncomplete);

@@ -32,8 +32,9 @@ class LossReporter {
 
   // Makes the file incomplete if `writer` has uncommitted writes.
   void report_loss(const Layout& layout, const Writer& writer);
-  // For writes that never got a stamp.
-  void report_unwritten_ranges(const Layout& layout, const RangeSet& ranges, LossEffect effect);
+  // For writes that never got a stamp. They outrank no bytes from `max_stamp` on.
+  void report_unwritten_ranges(const Layout& layout, const RangeSet& ranges, LossEffect effect,
+                               ClusterTime max_stamp = INT64_MAX);
   // For a writable layout that the metadata server may have aborted, with nothing lost.
   // If the layout has a reopen callback, removes and invokes that instead.
   void report_no_loss(const Layout& layout);

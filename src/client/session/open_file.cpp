@@ -278,7 +278,8 @@ class OpenFile final : public File {
     co_return co_await close();
   }
 
-  Task<Status> report_lost_writes(std::span<const WritePiece> pieces) override {
+  Task<Status> report_lost_writes(std::span<const WritePiece> pieces,
+                                  bool may_be_outdated) override {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
     CO_RETURN_IF_ERROR(get_hull(pieces));
     RangeSet ranges;
@@ -286,7 +287,8 @@ class OpenFile final : public File {
       ranges.add_range({piece.offset, piece.offset + piece.bytes.size()});
     }
     const bool follows_loss = !session_.get_locks().list_lost_locks().empty();
-    co_return co_await report_ranges(std::move(ranges), LossEffect::kHidesOlderBytes, follows_loss);
+    co_return co_await report_ranges(std::move(ranges), LossEffect::kHidesOlderBytes, follows_loss,
+                                     may_be_outdated ? open_time_ : INT64_MAX);
   }
 
   Task<> report_refused_write(ByteRange range, bool ignores_errors, bool follows_loss) override {
@@ -413,7 +415,8 @@ class OpenFile final : public File {
 
   // The metadata server takes the end of a layout for the time of its writes. With `follows_loss`,
   // they must hide nothing that the next holder of a lost lock has written.
-  Task<Status> report_ranges(RangeSet ranges, LossEffect effect, bool follows_loss) {
+  Task<Status> report_ranges(RangeSet ranges, LossEffect effect, bool follows_loss,
+                             ClusterTime max_stamp = INT64_MAX) {
     const Layout* layout = &handle_->get_layout();
     if (follows_loss && layout->get_status()) {
       if (previous_handle_ && !previous_handle_->get_layout().get_ticket().empty()) {
@@ -424,7 +427,7 @@ class OpenFile final : public File {
     }
     if (ranges.is_empty()) co_return Status();
     if (layout->get_ticket().empty()) co_return layout->get_status();
-    session_.get_loss_reporter().report_unwritten_ranges(*layout, ranges, effect);
+    session_.get_loss_reporter().report_unwritten_ranges(*layout, ranges, effect, max_stamp);
     co_await session_.delay_failure();
     co_return Status();
   }
@@ -505,6 +508,7 @@ class OpenFile final : public File {
   OpenOptions options_;
   pb::Attributes attributes_;
   std::shared_ptr<Handle> handle_;
+  ClusterTime open_time_ = handle_->get_layout().get_stamp_floor();
   std::shared_ptr<Handle> previous_handle_;  // That which handle_ has replaced, or null.
   std::vector<std::shared_ptr<Handle>> unreported_handles_;  // Earlier ones, with deferred reports.
   std::shared_ptr<Handle> ended_handle_;  // Its empty report waits for a new layout.

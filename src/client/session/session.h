@@ -130,7 +130,10 @@ class File {
   virtual Task<Status> close_unfinished() = 0;
 
   // Marks the file as incomplete, for bytes that the caller has accepted and cannot write.
-  virtual Task<Status> report_lost_writes(std::span<const WritePiece> pieces) = 0;
+  // With `may_be_outdated`, others may have written since the caller changed `pieces`, so only the
+  // bytes from before the open count as overwritten.
+  virtual Task<Status> report_lost_writes(std::span<const WritePiece> pieces,
+                                          bool may_be_outdated) = 0;
   // Records that a write to `range` was refused. The file becomes incomplete if the caller
   // `ignores_errors`, and otherwise may be incomplete. With `follows_loss`, the cause is a lost
   // lock or write, and the refusal counts as part of that loss. Without

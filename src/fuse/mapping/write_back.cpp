@@ -87,10 +87,12 @@ size_t choose_store_unit(const pb::Attributes& attributes) {
   return attributes.may_be_incomplete() ? 1 : get_page_size();
 }
 
-Task<Status> report_lost_stores(FuseHandle& handle, std::span<const client::WritePiece> stores) {
+Task<Status> report_lost_stores(FuseHandle& handle, std::span<const client::WritePiece> stores,
+                                const Error& error) {
   const std::shared_ptr<client::File> file = handle.file;
   if (!file) co_return make_error(ErrorCode::kBadHandle, "the handle is closed");
-  co_return co_await file->report_lost_writes(stores);
+  // After a conflict, `stores` includes the bytes that another machine has saved.
+  co_return co_await file->report_lost_writes(stores, error.code == ErrorCode::kDataLost);
 }
 
 // Joins adjacent pieces, which must then be adjacent in memory too.
@@ -259,7 +261,8 @@ Status write_back_pages(const Request& request, FuseHandle& handle, client::Writ
   abandon_last_page(request, *handle.inode);
   for (const auto& other_handle : handles) {
     const WritePieces& pieces = write_back.get_lost_pieces();
-    if (file_system.context.run_task(report_lost_stores(*other_handle, pieces))) break;
+    if (file_system.context.run_task(report_lost_stores(*other_handle, pieces, status.error())))
+      break;
   }
   // The kernel would give the error to the next close() of any descriptor, which would then neither
   // commit nor unlock, and once more to the fsync() of a later one.
