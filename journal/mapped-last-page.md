@@ -95,5 +95,4 @@ The deviations have their tests in `tests/applications/test_deviations.py`.
 | `test_store_past_the_cached_size_is_reported` | The store is now saved (`test_store_past_the_former_size_is_saved[none]`). The error needs a lost lease, and has a test with one. |
 | `test_earlier_local_extension_hides_no_lost_store`, `test_store_that_a_local_growth_erases_is_reported` | Renamed. The same calls now save the store. |
 | `test_write_back_errors.py`, three checks in `scenarios/mappings.py` | Their files have a whole page, because a partial one is written back before the conflicting write. |
-| Those checks, `test_write_back_does_not_replace_a_later_write` | They accept the loss before their last read, because lost bytes give `EIO`. |
 | `local_end_test.cpp` | Deleted with its class |

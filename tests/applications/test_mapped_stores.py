@@ -303,7 +303,7 @@ def test_write_back_does_not_undo_a_truncate(paths: list[Path]) -> None:
         assert other_path.stat().st_size == 0
 
 
-def test_write_back_does_not_replace_a_later_write(cluster: Cluster, paths: list[Path]) -> None:
+def test_write_back_does_not_replace_a_later_write(paths: list[Path]) -> None:
     size = 1 << 20
     for index in range(40):
         path, other_path = [path.with_name(str(index)) for path in paths]
@@ -317,6 +317,5 @@ def test_write_back_does_not_replace_a_later_write(cluster: Cluster, paths: list
             write.join()
         with contextlib.suppress(OSError):
             os.close(descriptor)
-        cluster.run_command("accept-loss", f"/{index}")
         with open_descriptor(other_path) as reader:
             assert os.pread(reader, 5, 0) == b"later"

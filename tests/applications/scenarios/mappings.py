@@ -17,14 +17,6 @@ def pad_page(content):
     return content.ljust(PAGE_SIZE, b".")
 
 
-def read_after_accepting_loss(path):
-    """The bytes in which the page differed from the file may have had stores, and give EIO."""
-    with expect_error(errno.EIO):
-        path.read_bytes()
-    os.setxattr(path, "system.leasefs.accept_loss", b"1")
-    return path.read_bytes()
-
-
 def expect_lost_stores(descriptor, mapping):
     """Closes both arguments."""
     with expect_error(errno.EIO):
@@ -46,7 +38,7 @@ def check_store_into_an_outdated_page_fails(first, second):
             os.write(writer, b"BBBBBBBB")
         mapping[:] = stored_bytes
         expect_lost_stores(descriptor, mapping)
-        assert read_after_accepting_loss(second / "file") == pad_page(b"BBBBBBBB")
+        assert (second / "file").read_bytes() == pad_page(b"BBBBBBBB")
         assert (first / "file").read_bytes() == pad_page(b"BBBBBBBB")
 
 
@@ -58,7 +50,7 @@ def check_store_does_not_replace_a_later_uncommitted_write(first, second):
     with open_descriptor(second / "file") as writer:
         os.write(writer, b"NEW")
         expect_lost_stores(descriptor, mapping)
-    assert read_after_accepting_loss(second / "file") == pad_page(b"NEW")
+    assert (second / "file").read_bytes() == pad_page(b"NEW")
 
 
 def check_lost_store_marks_the_file_as_incomplete(first, second):
