@@ -69,6 +69,10 @@ Status resize_with_pin(const Request& request, OpenInode& inode, const Resize& r
   auto holder = find_pinned_size(request, inode).holder.lock();
   if (!holder || holder.get() == resize.handle) return resize.run();
   if (resize.handle != nullptr) RETURN_IF_ERROR(request.run_task(resize.handle->file->flush()));
+  if (resize.grow_only && resize.handle != nullptr) {
+    RETURN_IF_ERROR(request.run_task(resize.handle->file->allocate_range(
+        {resize.allocation_offset, resize.size}, /*keeps_size=*/true)));
+  }
   pb::SetAttributes::Request message;
   request.authorize_message(message);
   const Status status = request.run_task(

@@ -364,16 +364,15 @@ Status remove_extended_attribute(const Request& request, fuse_ino_t inode, const
 
 // The kernel releases a file after close() has returned. Until then its replacement reserve counts
 // as used, so the request is repeated after the releases that overlap it.
-Result<pb::StatFileSystem::Reply> fetch_statistics(const Request& request) {
+Result<pb::StatFileSystem::Reply> fetch_statistics(const Request& request, fuse_ino_t inode) {
   FileSystem& file_system = request.get_file_system();
-  const auto call_server = [&] {
-    return request.run_task(file_system.session.call(pb::StatFileSystem::Request()));
-  };
+  pb::StatFileSystem::Request message;
+  *message.mutable_location() = make_location(inode);
   std::vector<std::weak_ptr<FuseHandle>> handles;
   for (const auto& handle : file_system.open_files.list_all_handles()) {
     if (handle->is_writable) handles.push_back(handle);
   }
-  ASSIGN_OR_RETURN(auto reply, call_server());
+  ASSIGN_OR_RETURN(auto reply, request.call(message));
   std::erase_if(handles, [](const auto& weak_handle) {
     const auto handle = weak_handle.lock();
     return handle && !handle->is_released;
@@ -386,19 +385,22 @@ Result<pb::StatFileSystem::Reply> fetch_statistics(const Request& request) {
       std::this_thread::sleep_for(kReleasePollInterval);
     }
   }
-  return call_server();
+  return request.call(message);
 }
 
-Status get_statistics(const Request& request, fuse_ino_t /*inode*/) {
-  ASSIGN_OR_RETURN(const auto reply, fetch_statistics(request));
+Status get_statistics(const Request& request, fuse_ino_t inode) {
+  ASSIGN_OR_RETURN(const auto reply, fetch_statistics(request, inode));
+  const uint64_t free_inode_count =
+      reply.has_free_inode_count() ? reply.free_inode_count() : kReportedFreeInodeCount;
   const struct statvfs statistics = {
       .f_bsize = kBlockSize,
       .f_frsize = kBlockSize,
       .f_blocks = reply.capacity_bytes() / kBlockSize,
       .f_bfree = reply.free_bytes() / kBlockSize,
       .f_bavail = (reply.free_bytes() - reply.reserved_bytes()) / kBlockSize,
-      .f_files = reply.inode_count() + kReportedFreeInodeCount,
-      .f_ffree = kReportedFreeInodeCount,
+      .f_files = reply.inode_count() + free_inode_count,
+      .f_ffree = free_inode_count,
+      .f_favail = free_inode_count,
       .f_namemax = kMaxNameLength};
   fuse_reply_statfs(request.get_raw(), &statistics);
   return {};

@@ -58,6 +58,8 @@ Status report_stores(const Request& request, FuseHandle& handle);
 struct Resize {
   uint64_t size = 0;
   bool grow_only = false;
+  uint64_t allocation_offset =
+      0;                         // With `grow_only`, which needs `handle`: the start of the range.
   FuseHandle* handle = nullptr;  // Null for a call by path.
   absl::FunctionRef<Status()> run;
 };

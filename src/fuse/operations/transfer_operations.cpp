@@ -146,11 +146,15 @@ Status copy_range(const Request& request, fuse_ino_t /*source_inode*/, off_t sou
   return {};
 }
 
-// Data servers append to logs, so no space can be reserved for an offset; only the size changes.
+// Data servers append to logs, so no space can be reserved for an offset. The range must fit now.
 Status allocate_range(const Request& request, fuse_ino_t /*inode*/, int mode, off_t offset,
                       off_t length, fuse_file_info* info) {
   FuseHandle& handle = get_handle(info);
-  if (mode == FALLOC_FL_KEEP_SIZE) return request.reply_status();
+  const ByteRange range{static_cast<uint64_t>(offset), static_cast<uint64_t>(offset + length)};
+  if (mode == FALLOC_FL_KEEP_SIZE) {
+    return request.reply_status(
+        request.run_task(handle.file->allocate_range(range, /*keeps_size=*/true)));
+  }
   if (mode != 0) return make_error(ErrorCode::kNotSupported, "unsupported fallocate mode {}", mode);
   handle.inode->may_be_modified = true;
   handle.confirm_open();
@@ -158,12 +162,15 @@ Status allocate_range(const Request& request, fuse_ino_t /*inode*/, int mode, of
   handle.inode->kernel_size.end_any_call();
   ResizeTracker& resize_tracker = request.get_file_system().resize_tracker;
   resize_tracker.begin_resize(handle.file_id);
-  const auto size = static_cast<uint64_t>(offset + length);
   const auto grow = [&] {
-    return request.run_task(handle.file->truncate(size, /*grow_only=*/true));
+    return request.run_task(handle.file->allocate_range(range, /*keeps_size=*/false));
   };
-  const Status status = resize_pages(
-      request, handle.file_id, {.size = size, .grow_only = true, .handle = &handle, .run = grow});
+  const Status status = resize_pages(request, handle.file_id,
+                                     {.size = range.end,
+                                      .grow_only = true,
+                                      .allocation_offset = range.offset,
+                                      .handle = &handle,
+                                      .run = grow});
   resize_tracker.finish_resize(handle.file_id);
   if (status && !record_size_extension(request, handle, offset + length)) return {};
   return request.reply_status(status);
