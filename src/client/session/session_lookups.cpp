@@ -30,7 +30,6 @@ Task<Result<OpenResult>> SessionState::open_handle(pb::Open::Request request, Op
     }
   }
   const absl::Cleanup on_exit = [this, open_number = begin_open()] { finish_open(open_number); };
-  request.set_needs_space_grant(request.write());
   Attempt attempt;
   Result<pb::Open::Reply> reply;
   do {

@@ -193,10 +193,10 @@ void SpaceService::process_reply(const Caller& caller, const pb::Heartbeat::Requ
   ledger_.record_reclaim_request(server_id, updates_.get_applied_time(server_id), now);
 }
 
-void SpaceService::process_reply(const Caller& /*caller*/, const pb::Open::Request& request,
+void SpaceService::process_reply(const Caller& /*caller*/, const pb::Open::Request& /*request*/,
                                  pb::Open::Reply& reply) {
   const Layout* layout = term_.state.find_layout(reply.layout().layout_id());
-  if (!request.needs_space_grant() || layout == nullptr || !layout->may_write) return;
+  if (layout == nullptr || !layout->may_write) return;
   // A repeated OPEN finds the grant of its first execution.
   if (!grants_.contains(layout->id)) {
     set_grant(*layout, {}, 0);
