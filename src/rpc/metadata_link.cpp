@@ -95,13 +95,13 @@ bool MetadataLink::are_clocks_trusted(uint64_t term) const {
          probes->second.is_server_clock_trusted;
 }
 
-std::vector<ChannelPointer> MetadataLink::connect_to_all_servers() {
-  std::vector<ChannelPointer> channels;
-  channels.reserve(options_.addresses.size());
-  for (const std::string& address : options_.addresses) {
-    channels.push_back(Channel::create(runtime_, network_.connect_with_priority(address), nullptr));
+void MetadataLink::connect_to_all_servers(std::vector<ChannelPointer>& channels) {
+  channels.resize(options_.addresses.size());
+  for (size_t index = 0; index < channels.size(); ++index) {
+    if (channels[index] && channels[index]->is_open()) continue;
+    channels[index] = Channel::create(
+        runtime_, network_.connect_with_priority(options_.addresses[index]), nullptr);
   }
-  return channels;
 }
 
 void MetadataLink::reconnect() {

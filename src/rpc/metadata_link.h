@@ -97,8 +97,8 @@ class MetadataLink {
   }
   // True if neither this machine's clock nor that of `term` can stop.
   [[nodiscard]] bool are_clocks_trusted(uint64_t term) const;
-  // Returns a new channel to each metadata server, including the standbys.
-  std::vector<ChannelPointer> connect_to_all_servers();
+  // Gives `channels` one for each metadata server, including the standbys. Keeps the open ones.
+  void connect_to_all_servers(std::vector<ChannelPointer>& channels);
   // Closes the channel, so that on_connect runs again on a new one.
   void reconnect();
 

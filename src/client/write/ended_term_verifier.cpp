@@ -10,9 +10,10 @@ namespace {
 // Several servers are queried at once, because one on the client's machine shares its clock stop.
 constexpr size_t kServerCountPerQuery = 4;
 constexpr Duration kMaxQueryTimeout = 16s;
-constexpr Duration kRetryDelay = 200ms;
-// For servers that do not answer, from the first answer of a data server that lacks the term's
-// clock.
+constexpr Duration kFirstQueryDelay = 200ms;
+constexpr Duration kMaxQueryDelay = 2s;
+// For servers that do not answer, and for wall clocks that NTP has yet to set after a boot. It
+// starts once a data server and a metadata server have answered without the term's clock.
 constexpr Duration kPendingServerTimeout = 10s;
 
 }  // namespace
@@ -42,25 +43,28 @@ Task<Status> EndedTermVerifier::finish_verification(Duration timeout) {
 }
 
 Task<> EndedTermVerifier::verify_term(uint64_t term) {
-  const bool are_clocks_trusted = link_.are_clocks_trusted(term);
   runtime_.reach_fault_point("ended_term_unverified");
   Evidence evidence;
+  bool is_plausible = link_.are_clocks_trusted(term);
   std::optional<LocalTime> deadline;
+  Backoff backoff(runtime_, kFirstQueryDelay, kMaxQueryDelay);
+  MetadataChannels channels;
   for (Duration timeout = DataServerLink::kPingTimeout;;) {
     const LocalTime start_time = runtime_.get_time();
-    evidence = co_await collect_evidence(term, timeout);
+    evidence = co_await collect_evidence(term, timeout, channels);
     if (evidence.is_conclusive) break;
+    is_plausible |= evidence.has_agreeing_estimate;
     const LocalTime now = runtime_.get_time();
-    if (evidence.has_data_server_answer) {
+    if (evidence.has_data_server_answer && evidence.has_metadata_server_answer) {
       if (!deadline) deadline = now + kPendingServerTimeout;
-      if (!evidence.is_server_pending || now >= *deadline) break;
+      if ((is_plausible && !evidence.is_server_pending) || now >= *deadline) break;
     }
     if (now - start_time >= timeout) timeout = std::min(2 * timeout, kMaxQueryTimeout);
-    co_await sleep_for(runtime_, kRetryDelay);
+    co_await sleep_for(runtime_, backoff.get_next_delay());
   }
   if (evidence.clock_error != 0s) {
     link_.record_clock_violation(evidence.clock_error);
-  } else if (!evidence.is_conclusive && !evidence.has_agreeing_estimate && !are_clocks_trusted) {
+  } else if (!evidence.is_conclusive && !is_plausible) {
     spdlog::warn("the stamps of term {} cannot be verified: no server confirms its clock", term);
     ++failure_count_;
     violation_count_at_failure_ = link_.get_clock_violation_count();
@@ -70,7 +74,8 @@ Task<> EndedTermVerifier::verify_term(uint64_t term) {
 }
 
 Task<EndedTermVerifier::Evidence> EndedTermVerifier::collect_evidence(uint64_t term,
-                                                                      Duration timeout) {
+                                                                      Duration timeout,
+                                                                      MetadataChannels& channels) {
   Evidence evidence;
   const std::vector<DataServerLink*> servers = pool_.list_links_by_availability();
   for (size_t index = 0; index < servers.size() && !evidence.is_conclusive;) {
@@ -82,8 +87,9 @@ Task<EndedTermVerifier::Evidence> EndedTermVerifier::collect_evidence(uint64_t t
     if (evidence.is_conclusive || index > kServerCountPerQuery) continue;
     // After a restart of all servers, no further data server has the clock either.
     std::vector<Task<Status>> metadata_tasks;
-    for (rpc::ChannelPointer& channel : link_.connect_to_all_servers()) {
-      metadata_tasks.push_back(query_metadata_server(std::move(channel), term, timeout, evidence));
+    link_.connect_to_all_servers(channels);
+    for (const rpc::ChannelPointer& channel : channels) {
+      metadata_tasks.push_back(query_metadata_server(channel, term, timeout, evidence));
     }
     std::ignore = co_await wait_for_all(runtime_, std::move(metadata_tasks));
   }
@@ -105,6 +111,8 @@ Task<Status> EndedTermVerifier::query_metadata_server(rpc::ChannelPointer channe
   const LocalTime send_time = runtime_.get_time();
   const auto response = co_await channel->call<pb::ReadClocks>({}, timeout);
   if (response) compare_readings(response->reply, term, send_time, evidence);
+  if (!response) channel->close();
+  evidence.has_metadata_server_answer |= response.has_value();
   evidence.is_server_pending |= !response;
   co_return Status();
 }

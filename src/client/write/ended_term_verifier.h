@@ -29,8 +29,10 @@ class EndedTermVerifier {
   }
 
  private:
+  using MetadataChannels = std::vector<rpc::ChannelPointer>;
   struct Evidence {
     bool has_data_server_answer = false;
+    bool has_metadata_server_answer = false;
     bool is_conclusive = false;
     bool has_agreeing_estimate = false;
     bool is_server_pending = false;  // One that may have the clock has not answered.
@@ -38,7 +40,7 @@ class EndedTermVerifier {
   };
 
   Task<> verify_term(uint64_t term);
-  Task<Evidence> collect_evidence(uint64_t term, Duration timeout);
+  Task<Evidence> collect_evidence(uint64_t term, Duration timeout, MetadataChannels& channels);
   Task<Status> query_server(DataServerLink& server, uint64_t term, Duration timeout,
                             Evidence& evidence);
   Task<Status> query_metadata_server(rpc::ChannelPointer channel, uint64_t term, Duration timeout,

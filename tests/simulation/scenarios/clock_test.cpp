@@ -208,6 +208,14 @@ TEST_F(UnverifiedStampScenario, FailsAfterAClockStopAndARebootOfAllServers) {
   EXPECT_THAT(commit_write(), fails_with(ErrorCode::kIo));
 }
 
+TEST_F(UnverifiedStampScenario, CommitsIfTheWallClocksAreSetSoonAfterTheReboot) {
+  restart_all_servers(CrashKind::kPowerLoss, 1h);
+  simulator.schedule_event(8s, [this] {
+    for (Machine* machine : cluster.list_servers()) machine->get_node().step_wall_clock(-1h);
+  });
+  EXPECT_THAT(commit_write(), is_ok());
+}
+
 TEST_F(UnverifiedStampScenario, FailsIfNoServerConfirmsTheClock) {
   restart_all_servers(CrashKind::kPowerLoss, 1h);
   const Status status = commit_write();
