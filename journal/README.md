@@ -20,6 +20,9 @@ Some decisions have been [superseded](#superseded-decisions).
 | [writable-handle-reads](writable-handle-reads.md) | A read on a writable handle makes the other writers commit | No returned write is missed; doubles the cost if every rank reads |
 | [view-leases](view-leases.md) | A read-only handle trusts its view under a lease of 0.5 s, and repeats a read that a commit overtook | No read returns half of a commit; costs a round trip per read while the file has writers |
 | [truncate-order](truncate-order.md) | A truncate recalls the range beyond the new size | Uncommitted writes no longer reappear; at most N callbacks for N ranks, where flushing needs N * N / 2 |
+| [protocol-version](protocol-version.md) | The handshake refuses another protocol version, and upgrades are full stops | No flags, fallbacks or wrong reads for old programs |
+| [trusted-clocks](trusted-clocks.md) | Skip the checks for stopped clocks on physical machines, and journal each term's clock | No round trip per cached read; stamps are verified after a restart of all servers |
+| [fenced-recalls](fenced-recalls.md) | A new epoch after each round of recalls | P2 without an exception, and no fence in a checkpoint |
 | [clock-violations](clock-violations.md) | A probe before each commit, and a drift allowance that narrows to the measured rate | A stopped clock fails the commit; it had reordered 10 of 10 writes |
 | [incomplete-mark](incomplete-mark.md) | A mount reports the ranges of lost writes, and the file keeps them | Lost bytes give `EIO` in place of zeros, and the file cannot be renamed |
 | [eviction-timeout](eviction-timeout.md) | Tickets expire after a lease; the lease ends after 120 s or on a conflict | A stall of 100 s costs no write or lock, where 13 s had |
@@ -155,7 +158,7 @@ Open:
 - [Clock queries nearly triple the latency of small reads during a checkpoint (open)](bugs/clock-query-read-latency.md)
 - [A cold start hung if one etcd member had data from before a restore](bugs/cold-start-with-foreign-member.md)
 - [A count record on a late replica still marks a changed or open file (open)](bugs/count-record-still-marks-file.md)
-- [A deposed metadata server's stopped clock validates expired tickets (open)](bugs/deposed-clock-source.md)
+- [A deposed metadata server's stopped clock validated expired tickets](bugs/deposed-clock-source.md)
 - [`df` shows half as much again as fits with one mirror and unequal disk counts (open)](bugs/df-with-unequal-disk-counts.md)
 - [A drain that did not fit its rack filled the rack (open)](bugs/drain-ignores-failure-domains.md)
 - [With one etcd machine dead, a restart of a second member stops the cluster (open)](bugs/etcd-restart-with-dead-member.md)
@@ -165,7 +168,7 @@ Open:
 - [The idle descriptor of a crashed mount blocks the rename of a complete file (open)](bugs/idle-handle-blocks-rename.md)
 - [A client without most data servers, and a long read under commits, time out (open)](bugs/isolated-client-and-long-reads.md)
 - [Large write calls get `ENOSPC` early on many small disks (open)](bugs/large-writes-on-many-disks.md)
-- [Writes at a memory limit abort the program (open)](bugs/library-at-memory-limit.md)
+- [Writes at a memory limit aborted the program](bugs/library-at-memory-limit.md)
 - [Three cases that space grants do not cover (open)](bugs/limits-of-space-grants.md)
 - [A modified client passes a byte quota (open)](bugs/modified-client-passes-quota.md)
 - [An ompio read after `umount -f` succeeds without data (open)](bugs/ompio-forced-unmount.md)
@@ -175,11 +178,11 @@ Open:
 - [The next `MPI_File_write_shared` clears the mark of a refused one (open)](bugs/ompio-shared-pointer.md)
 - [The blocks that ompio skips after a failed write read as zeros (open)](bugs/ompio-skipped-system-calls.md)
 - [The mount does not recognize ompio in a hidden rank, or with built-in components (open)](bugs/ompio-unrecognized.md)
-- [A data server without a running peer clock accepts an expired ticket (open)](bugs/peer-clock-limits.md)
+- [A data server without a running peer clock accepts an expired ticket (a stated limit)](bugs/peer-clock-limits.md)
 - [The replacement of a hung disk was not used (open)](bugs/replacement-of-hung-disk-unused.md)
 - [After a restart, a reassigned copy can return to its full disk and stall (open)](bugs/restart-during-reassigned-copy.md)
 - [A rank's own pread or pwrite counted as a call of ompio (partly fixed)](bugs/stale-ompio-address.md)
-- [A node acts on a stopped clock until its next message (partly fixed)](bugs/stopped-clocks.md)
+- [A node acts on a stopped clock until its next message (fixed, with limits)](bugs/stopped-clocks.md)
 - [syncfs commits nothing (open)](bugs/syncfs.md)
 - [A truncate directly after a writer's power loss does not end its loss (open)](bugs/truncate-before-missed-renewal.md)
 - [A write stalls if two data servers have slow links (open)](bugs/two-slow-servers.md)

@@ -9,7 +9,7 @@ known wrong reads existed only for old clients. The fixes that were due, such as
 
 | Option | Verdict |
 | --- | --- |
-| Negotiate features | What existed: 7 flags that current programs always set, and about a dozen fallbacks |
+| Negotiate features | What existed: 9 flags that current programs always set, and about a dozen fallbacks |
 | Change only the handshake's magic | Both sides would report a wrong key |
 | A version in the handshake, and a full stop for upgrades | Chosen |
 

@@ -17,6 +17,14 @@ because it measures its leases on its own clock.
 `CLOCK_MONOTONIC_RAW` stops in a suspend, and NTP slews `CLOCK_BOOTTIME`, by up to 8% with chrony. The local clock is now the first plus the suspended time,
 `CLOCK_BOOTTIME` - `CLOCK_MONOTONIC`, which is read once per tick of the coarse wall clock. No real suspend was tried.
 
+Medians in microseconds, on a mount with 4 data servers on loopback. Three alternating runs in a virtual machine, at a load of 110 to 125 on 32 cores:
+
+| Call | `trust_clock = false` | `true` |
+| --- | --- | --- |
+| Sequential read of 4 KiB | 148, 152, 408 | 45, 32, 42 |
+| Append of 100 bytes | 159, 122, 359 | 36, 26, 37 |
+| Random read of 4 KiB | 2062, 2064, 1978 | 1859, 1303, 954 |
+
 ## Stamps of a term that no running server has seen
 
 Such stamps committed with a warning, and an earlier write could win. Failing them all had failed 21 of 757 simulated seeds without any clock fault.
@@ -53,3 +61,4 @@ for the next heartbeat entry. Data servers ask only while four peers are silent,
 | The third row's test | Its `stopped` case was an expected failure. It now asserts the stated limit: a refusal after one lease, and no commit. Its case with an earlier release is deleted. |
 | The tests with a stoppable clock | They set `trust_clock = false`, so that they also hold on physical machines |
 | `ReadsOfAFileWithoutWritersNeedNoMetadataServer` | Restored, with a trusted clock. The manual had promised it for every client, which was false. |
+| `ScriptedMetadataServer` | It answers READCLOCKS. The client tests had passed as a cluster of an earlier release, whose stamps stayed unverified. |
