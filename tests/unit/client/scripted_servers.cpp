@@ -281,6 +281,7 @@ Result<rpc::Response<pb::GetServers>> ScriptedMetadataServer::serve_get_servers(
     server.set_name(data_server.node.get_name());
     server.set_address(data_server.node.get_name());
     server.set_is_up(true);
+    server.set_domain_index(server.server_id());
   }
   return reply;
 }
