@@ -118,7 +118,7 @@ Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool c
                                 std::function<bool()> may_wait_for_space) {
   Backoff backoff = layout.create_backoff();
   Backoff confirm_backoff = layout.create_backoff();
-  bool has_lacked_space = false;
+  std::optional<LocalTime> space_wait_start_time;
   // The calls have their own timeouts, which progress extends, so only the delays count here.
   for (Duration total_delay = 0s;
        total_delay < layout.get_operation_timeout() || layout.waits_through_outages();) {
@@ -135,13 +135,16 @@ Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool c
     // The space may still be freed. A commit that no call awaits keeps waiting.
     if (has_error(result, ErrorCode::kNoSpace) &&
         (layout.get_fault_reporter().extend_space_wait() || may_wait_for_space())) {
-      has_lacked_space = true;
+      const LocalTime now = layout.get_runtime().get_time();
+      if (!space_wait_start_time) space_wait_start_time = now;
+      layout.get_lease()->get_wait_log().record_wait(now - *space_wait_start_time, "space",
+                                                     result.error().message);
       // A refusal for too few failure domains has no delay on the server.
       co_await sleep_for(layout.get_runtime(), kSpaceRetryDelay);
       continue;
     }
     CO_ASSIGN_OR_RETURN(const auto reply, std::move(result));
-    if (reply.is_applied() && has_lacked_space) layout.get_fault_reporter().end_space_wait();
+    if (reply.is_applied() && space_wait_start_time) layout.get_fault_reporter().end_space_wait();
     if (reply.is_applied()) {
       if (!reply.has_layout()) layout.get_view().add_unseen_commit(transaction.written_range.end);
       co_return Status();

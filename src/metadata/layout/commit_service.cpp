@@ -162,13 +162,16 @@ Status CommitService::check_redundancy(const File& file,
 
 // A server that is down may return and complete the stripe, so its absence is no lack of space.
 bool CommitService::is_repair_blocked_by_space(const StripePlacement& stripe) const {
-  const auto is_in_sync_or_full = [&](const ReplicaPlacement& replica) {
-    const RegisteredServer& server = servers_.get_server(replica.server_id);
-    return server.is_up() && (replica.state == pb::REPLICA_IN_SYNC || server.report.is_full());
+  const auto is_up = [&](const ReplicaPlacement& replica) {
+    return servers_.get_server(replica.server_id).is_up();
+  };
+  // A full source blocks a copy too: it cannot store the records that it needs to be current.
+  const auto is_full = [&](const ReplicaPlacement& replica) {
+    return servers_.get_server(replica.server_id).report.is_full();
   };
   return std::ranges::count(stripe.replicas, pb::REPLICA_SYNCING, &ReplicaPlacement::state) > 0 &&
-         std::ranges::all_of(stripe.replicas, is_in_sync_or_full) &&
-         !servers_.is_any_server_expected_back();
+         std::ranges::all_of(stripe.replicas, is_up) &&
+         std::ranges::any_of(stripe.replicas, is_full) && !servers_.is_any_server_expected_back();
 }
 
 // The copy of this stripe may be queued behind the ones that advance. A target whose disk is
