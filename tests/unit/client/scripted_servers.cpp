@@ -130,6 +130,7 @@ ScriptedMetadataServer::ScriptedMetadataServer(simulation::SimulatedNetwork& net
     : ScriptedServer(network, node), file_(file), data_servers_(data_servers) {
   add_method(&ScriptedMetadataServer::serve_locate);
   add_method(&ScriptedMetadataServer::serve_probe);
+  add_method(&ScriptedMetadataServer::serve_read_clocks);
   add_method(&ScriptedMetadataServer::serve_connect);
   add_method(&ScriptedMetadataServer::serve_renew);
   add_method(&ScriptedMetadataServer::serve_get_servers);
@@ -251,6 +252,17 @@ Result<rpc::Response<pb::Probe>> ScriptedMetadataServer::serve_probe(rpc::Call<p
   pb::Probe::Reply reply;
   reply.set_term(term);
   reply.set_time(get_cluster_time());
+  return reply;
+}
+
+Result<rpc::Response<pb::ReadClocks>> ScriptedMetadataServer::serve_read_clocks(
+    rpc::Call<pb::ReadClocks>&) {
+  pb::ReadClocks::Reply reply;
+  pb::ReadClocks::Reading& reading = *reply.add_readings();
+  reading.set_term(term - 1);
+  reading.set_source(pb::CLOCK_SOURCE_SAME_MACHINE);
+  reading.set_earliest(get_cluster_time() - Duration(1h).count());
+  reading.set_latest(reading.earliest());
   return reply;
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/batch.h"
+#include "protocol/clock_readings.pb.h"
 #include "protocol/layout.pb.h"
 #include "protocol/link.pb.h"
 #include "protocol/placement.h"
@@ -140,6 +141,7 @@ class ScriptedMetadataServer : public ScriptedServer {
 
   Result<rpc::Response<pb::Locate>> serve_locate(rpc::Call<pb::Locate>& call);
   Result<rpc::Response<pb::Probe>> serve_probe(rpc::Call<pb::Probe>& call);
+  Result<rpc::Response<pb::ReadClocks>> serve_read_clocks(rpc::Call<pb::ReadClocks>& call);
   Result<rpc::Response<pb::Connect>> serve_connect(rpc::Call<pb::Connect>& call);
   Result<rpc::Response<pb::Renew>> serve_renew(rpc::Call<pb::Renew>& call);
   Result<rpc::Response<pb::GetServers>> serve_get_servers(rpc::Call<pb::GetServers>& call);
