@@ -132,8 +132,11 @@ Status LocalDestination::inherit_permissions() {
     const bool has_succeeded = ::fchown(descriptor, user_id.value_or(-1), group_id) == 0;
     return has_succeeded ? Status() : make_errno_error("keep the owner of");
   };
-  ASSIGN_OR_RETURN(pb::Acl acl,
-                   read_local_acl(directory_->get_proc_path() / name_, status.st_mode));
+  const auto read_attribute = [this](char* bytes, size_t capacity) {
+    return ::lgetxattr((directory_->get_proc_path() / name_).c_str(), kAccessAclAttribute, bytes,
+                       capacity);
+  };
+  ASSIGN_OR_RETURN(pb::Acl acl, read_local_acl(read_attribute, status.st_mode));
   ASSIGN_OR_RETURN(acl, inherit_owner({status.st_uid, status.st_gid, acl}, set_owner));
   if (acl.has_group_rights()) {
     const std::string bytes = encode_acl(acl);

@@ -2,7 +2,6 @@
 
 #include <linux/limits.h>
 #include <sys/stat.h>
-#include <sys/xattr.h>
 
 namespace leasefs::admin {
 namespace {
@@ -43,9 +42,9 @@ Result<pb::Acl> inherit_owner(const Permissions& replaced, const OwnerSetter& se
   return acl;
 }
 
-Result<pb::Acl> read_local_acl(const std::string& path, mode_t mode) {
+Result<pb::Acl> read_local_acl(const AclReader& read_attribute, mode_t mode) {
   std::string bytes(XATTR_SIZE_MAX, '\0');
-  const ssize_t size = ::getxattr(path.c_str(), kAccessAclAttribute, bytes.data(), bytes.size());
+  const ssize_t size = read_attribute(bytes.data(), bytes.size());
   if (size >= 0) return decode_acl({bytes.data(), static_cast<size_t>(size)});
   if (errno != ENODATA && errno != ENOTSUP) return make_system_error(errno, "read the ACL");
   pb::Acl acl;

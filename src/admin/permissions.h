@@ -27,7 +27,10 @@ using OwnerSetter = std::function<Status(std::optional<uid_t> user_id, gid_t gro
 // Returns the ACL for it. If the group differs, group and others keep only the common rights.
 Result<pb::Acl> inherit_owner(const Permissions& replaced, const OwnerSetter& set_owner);
 
+// Calls getxattr() or fgetxattr() for kAccessAclAttribute.
+using AclReader = std::function<ssize_t(char* bytes, size_t capacity)>;
+
 // Returns the access ACL of a local file with `mode`, or the equivalent of `mode` if it has none.
-Result<pb::Acl> read_local_acl(const std::string& path, mode_t mode);
+Result<pb::Acl> read_local_acl(const AclReader& read_attribute, mode_t mode);
 
 }  // namespace leasefs::admin

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <deque>
@@ -181,7 +182,10 @@ Status inherit_permissions(BlockingSession& session, const ClusterPath& temporar
 // A new file gets no ACL from its source, so the mask must not become the rights of its group.
 Result<mode_t> select_new_mode(const system::FileDescriptor& source, mode_t source_mode) {
   if (!S_ISREG(source_mode)) return DEFFILEMODE;
-  return read_local_acl(source.get_proc_path(), source_mode).map(compute_mode_without_acl);
+  const auto read_attribute = [&](char* bytes, size_t capacity) {
+    return ::fgetxattr(source.get_number(), kAccessAclAttribute, bytes, capacity);
+  };
+  return read_local_acl(read_attribute, source_mode).map(compute_mode_without_acl);
 }
 
 }  // namespace

@@ -10,7 +10,6 @@
 namespace leasefs {
 namespace {
 
-constexpr uint32_t kUndefinedAclId = ACL_UNDEFINED_ID;
 constexpr uint32_t kRequiredAclTags = ACL_USER_OBJ | ACL_GROUP_OBJ | ACL_OTHER;
 constexpr uint32_t kNamedAclTags = ACL_USER | ACL_GROUP;
 
@@ -60,7 +59,7 @@ Result<pb::Acl> decode_acl(std::string_view bytes) {
     const uint32_t id = le32toh(entry.e_id);
     const bool is_named = (tag & kNamedAclTags) != 0;
     if (!std::has_single_bit(tag) || tag > ACL_OTHER || tag < previous_tag || rights > S_IRWXO ||
-        (is_named ? id == kUndefinedAclId : tag == previous_tag)) {
+        (!is_named && tag == previous_tag)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the ACL entry with tag {:#x}, rights {:#o} and id {} is invalid after tag "
                         "{:#x}",

@@ -17,11 +17,14 @@ inline constexpr const char* kDefaultAclAttribute = "system.posix_acl_default";
 // FUSE passes an ACL in one page of 4 KiB, which holds 511 entries.
 inline constexpr size_t kMaxAclBytes = 4096;
 
+// Linux reports it for an id outside the caller's user namespace, and refuses to set it.
+inline constexpr uint32_t kUndefinedAclId = UINT32_MAX;
+
 inline bool is_acl_attribute(std::string_view name) {
   return name == kAccessAclAttribute || name == kDefaultAclAttribute;
 }
 
-// Fails with kInvalidArgument if `bytes` is no valid ACL.
+// Fails with kInvalidArgument if `bytes` is no valid ACL. An id may be kUndefinedAclId.
 Result<pb::Acl> decode_acl(std::string_view bytes);
 std::string encode_acl(const pb::Acl& acl);
 

@@ -171,6 +171,7 @@ def test_invalid_acl_changes_nothing(cluster: Cluster) -> None:
     for value in (b"", acl[:-1], acl[:-8], b"\1" + acl[1:], header + owner + user + group + other,
                   header + user + owner + group + mask + other, acl + other,
                   header + owner + struct.pack("<HHI", 2, 8, 1) + group + mask + other,
+                  header + owner + struct.pack("<HHi", 2, 4, -1) + group + mask + other,
                   header + owner + 508 * user + group + mask + other):
         with expect_error(ErrorCode.INVALID_ARGUMENT):
             caller.call_method("SetExtendedAttribute", "/file", name=encode_bytes(ACCESS_ACL),

@@ -194,6 +194,11 @@ Result<stored::Attributes> change_acl(const pb::Credentials& credentials, const 
     return attributes;
   }
   ASSIGN_OR_RETURN(const pb::Acl acl, decode_acl(request.value()));
+  if (std::ranges::count(acl.users(), kUndefinedAclId, &pb::AclEntry::id) > 0 ||
+      std::ranges::count(acl.groups(), kUndefinedAclId, &pb::AclEntry::id) > 0) {
+    return make_error(ErrorCode::kInvalidArgument, "the ACL has the invalid id {}",
+                      kUndefinedAclId);
+  }
   if (!is_default) {
     const uint32_t mode = (attributes.mode() & ~ACCESSPERMS) | acl.mode();
     RETURN_IF_ERROR(change_mode(credentials, inode, mode, attributes));
