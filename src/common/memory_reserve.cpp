@@ -3,9 +3,11 @@
 #include <pthread.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdlib>
+#include <functional>
 #include <new>
 
 #include "common/buffer_pool.h"
@@ -170,7 +172,7 @@ std::optional<MemoryReservation> MemoryReservation::try_create_optional(size_t b
 }
 
 MemoryReservation::~MemoryReservation() {
-  if (byte_count_ > 0 && (process_reserve.reserved_bytes -= byte_count_) == 0) {
+  if (byte_count_ > 0 && process_reserve.reserved_bytes.fetch_sub(byte_count_) == byte_count_) {
     process_reserve.trim_if_idle();
   }
 }
