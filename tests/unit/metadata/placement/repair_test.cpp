@@ -380,7 +380,7 @@ TEST_F(RepairTest, RebalanceCancelsNamesAndRetriesStalledMoves) {
   FakeDataServer& target = add_data_server();
   target.start_process();
   wait_for_data_servers();
-  set_copies_finishing(false);
+  target.finishes_copies = false;
   get_value(operator_->call<pb::Rebalance>());
   simulator_.run_for(15s);
   EXPECT_EQ(get_status().syncing_replica_count(), 0);
