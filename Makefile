@@ -9,6 +9,8 @@ MEMORY_GIB := $(shell awk '/^MemTotal:/ { print int($$2 / 2^20) }' /proc/meminfo
 SYSTEM_TEST_JOBS ?= $(shell awk 'BEGIN { jobs = int(($(CORE_COUNT) * 5 - 3) / 4); \
 	if (jobs > $(MEMORY_GIB) / 3) jobs = int($(MEMORY_GIB) / 3); print jobs ? jobs : 1 }')
 QUICK_TEST_SECONDS := 4
+# Calls on a mount have no timeout, so a test of a broken build could wait without end.
+TEST_TIMEOUT_SECONDS ?= 600
 PRODUCT_TARGETS := $(patsubst %/CMakeLists.txt,%/all,$(wildcard src/*/CMakeLists.txt))
 FUZZ_SECONDS ?= 30
 # Each soak run simulates seeds that no earlier run has.
@@ -18,7 +20,7 @@ SOAK_SEED_COUNT ?= 50000
 # Debian's interpreter, which has the packaged modules.
 PYTHON := /usr/bin/python3
 PYTEST = LEASEFS_BINARY=$(CURDIR)/$(BUILD_DIRECTORY)/bin/leasefs LEASEFS_LIBRARY_BUILD=$(CURDIR)/build/release \
-	$(PYTHON) -m pytest -n $(SYSTEM_TEST_JOBS) $(PYTEST_FLAGS)
+	$(PYTHON) -m pytest -n $(SYSTEM_TEST_JOBS) --timeout $(TEST_TIMEOUT_SECONDS) $(PYTEST_FLAGS)
 CLUSTER_TESTS := tests/history tests/cluster tests/formats tests/unit/api
 APPLICATION_TESTS := tests/applications
 export TSAN_OPTIONS ?= suppressions=$(CURDIR)/tests/support/tsan_suppressions.txt
@@ -88,7 +90,7 @@ test-applications: build-all release-libraries
 
 soak: build-all release-libraries
 	$(BUILD_DIRECTORY)/bin/metadata_test --gtest_also_run_disabled_tests --gtest_filter='*Headroom*'
-	$(PYTEST) --soak tests/cluster tests/history tests/applications/test_bounce_buffers.py
+	$(PYTEST) --timeout 0 --soak tests/cluster tests/history tests/applications/test_bounce_buffers.py
 	$(PYTHON) spec/check_model.py --large
 	$(BUILD_DIRECTORY)/bin/leasefs_simulate --seed $(SOAK_FIRST_SEED) --count $(SOAK_SEED_COUNT)
 	$(PYTHON) tests/simulation/mutants/run_mutants.py
