@@ -25,6 +25,8 @@ def cut_at_unlink(operations):
 def shorten_stopped_reads(operations):
     """A read on a mount stops before a lost byte, and then implies nothing about later bytes.
 
+    After a loss, that is any hole, and until the lost writes are recorded, any byte between them.
+
     Returns `operations`, in which each read that may have stopped requests only what it returned.
     """
     mount_handles = {opening.id for opening in operations
@@ -35,13 +37,26 @@ def shorten_stopped_reads(operations):
                       if call.kind in ("write", "writev", "append") and call.handle in mount_handles
                       and not (call.is_successful and call.id < saved_ids.get(call.handle, 0))]
 
+    saved_writes = [call for call in operations if call.kind in ("write", "writev")
+                    and call.is_successful and call.id < saved_ids.get(call.handle, 0)]
+    commit_times = {call.handle: call.end for call in operations
+                    if call.id == saved_ids.get(call.handle)}
+    truncates = [call for call in operations if call.kind == "truncate"]
+
+    def may_be_hole(offset, read):
+        return not any(
+            commit_times[write.handle] < read.start and _may_cover(write, offset)
+            and all(call.end < write.start or read.end < call.start for call in truncates)
+            for write in saved_writes)
+
     def shorten_read(read):
         runs = read.runs or list(itertools.chain(*read.piece_runs or []))
         if not runs or read.handle not in mount_handles:
             return read
         data_end = runs[-1][1]
-        if not any(write.start < read.end and _may_cover(write, data_end)
-                   for write in unsaved_writes):
+        lost_writes = [write for write in unsaved_writes if write.start < read.end]
+        if not lost_writes or not (_may_surround(lost_writes, data_end)
+                                   or may_be_hole(data_end, read)):
             return read
         if read.kind == "read":
             return read.copy_with_fields(length=data_end - read.offset)
@@ -50,6 +65,13 @@ def shorten_stopped_reads(operations):
                                              if offset < data_end])
 
     return [shorten_read(call) if call.kind in ("read", "readv") else call for call in operations]
+
+
+def _may_surround(writes, offset):
+    if any(write.kind == "append" for write in writes):
+        return True
+    ranges = [piece for write in writes for piece in write.ranges or [(write.offset, write.length)]]
+    return min(start for start, _ in ranges) <= offset < max(map(sum, ranges))
 
 
 def _may_cover(write, offset):

@@ -161,8 +161,8 @@ def lost_overwrite_reads_as_the_older_bytes(history, is_wrong):
 @violates("saved-write")
 def read_on_a_mount_stops_before_a_byte_that_is_not_lost(history, is_wrong):
     write_id = history.save()
-    history.save(offset=24)
-    history.lose_write(offset=16 if is_wrong else 8)
+    history.save(offset=8 if is_wrong else 24)
+    history.lose_write(offset=16)
     history.read(write_id, handle=history.open("r", interface="mount"))
 
 

@@ -93,11 +93,24 @@ Mutations select_overlapping(const Mutations& mutations, ByteRange range) {
   return selected;
 }
 
-// Returns true if a read may have ended at `offset` because a write to it was lost.
-bool may_be_lost(const Mutations& started, uint64_t offset) {
-  return std::ranges::any_of(select_overlapping(started, {offset, offset + 1}), [](auto* entry) {
-    return has_data(*entry) && entry->commit_time == kNever;
-  });
+// Returns true if a read may have ended at `offset` because the file is incomplete, and the byte is
+// a hole or lies in the hull of the lost writes.
+bool may_be_lost(const Mutations& started, const Mutations& required, uint64_t offset) {
+  ByteRange lost_hull;
+  for (const Mutation* entry : started) {
+    if (has_data(*entry) && entry->commit_time == kNever)
+      lost_hull = lost_hull.get_hull(get_range(*entry));
+  }
+  if (lost_hull.is_empty()) return false;
+  const ByteRange byte{offset, offset + 1};
+  const Mutations overlapping = select_overlapping(started, byte);
+  const auto is_saved = [&](const Mutation* write) {
+    return has_data(*write) && std::ranges::all_of(overlapping, [&](const Mutation* other) {
+             return has_data(*other) || other->call.end < write->call.start;
+           });
+  };
+  return lost_hull.overlaps(byte) ||
+         std::ranges::none_of(select_overlapping(required, byte), is_saved);
 }
 
 // Returns true if a handle that was opened at `open_time` must not read zeros in a range that all
@@ -209,7 +222,7 @@ void FileHistory::check_observation(const Observation& observation, Report& repo
   report.increment_counter(observation.pieces.empty() ? "sizes checked" : "reads checked");
   const auto [lowest, highest] = compute_size_bounds(started, required);
   const bool may_be_short =
-      observation.may_stop_at_lost_write && may_be_lost(started, observation.min_size);
+      observation.may_stop_at_lost_write && may_be_lost(started, required, observation.min_size);
   if ((observation.max_size < lowest && !may_be_short) || observation.min_size > highest) {
     report.add_violation("P3: {} at {} saw a size in [{}, {}], expected one in [{}, {}]", path_,
                          format_call(observation.call), observation.min_size, observation.max_size,
