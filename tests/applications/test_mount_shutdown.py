@@ -119,8 +119,7 @@ def expect_refused_rename(machines: Machines) -> None:
         os.rename(machines.paths[1] / "new", machines.paths[1] / "state")
 
 
-@pytest.mark.parametrize("method", ["terminate", pytest.param("unmount", marks=needs_root),
-                                    pytest.param("force", marks=needs_root)])
+@pytest.mark.parametrize("method", ["terminate", pytest.param("unmount", marks=needs_root)])
 def test_files_of_an_exited_program_replace_others(machines: Machines, method: str) -> None:
     with start_interpreter(machines.paths[0] / "new") as writer:
         execute_successfully(writer, f"for index in range({FILE_COUNT}): os.write(os.open("
@@ -187,9 +186,7 @@ def test_child_that_dies_of_a_detaching_unmount_replaces_no_file(start_cluster, 
 
 
 @needs_root
-@pytest.mark.parametrize("idle_seconds", [IDLE_SECONDS, pytest.param(0, marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError,
-    reason="a race: the holder is unknown, and the opener has exited within kReleaseTimeout"))])
+@pytest.mark.parametrize("idle_seconds", [IDLE_SECONDS, 0])
 def test_receiver_of_a_descriptor_that_dies_of_a_detaching_unmount_replaces_no_file(
         start_cluster, idle_seconds: int) -> None:
     machines = start_machines_with_long_lease(start_cluster)

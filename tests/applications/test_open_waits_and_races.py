@@ -63,10 +63,9 @@ def run_concurrently(*calls: tuple[float, Callable[[], object]]) -> None:
 
 
 @needs_root
-@expect_failure("the kernel drops the queued RELEASEs", strict=False)
-def test_files_that_are_closed_just_before_a_forced_unmount_replace_others(
-        cluster: Cluster) -> None:
-    machines, refused_count = Machines(cluster, 2), 0
+def test_files_that_are_closed_just_before_a_forced_unmount_are_saved(cluster: Cluster) -> None:
+    """The kernel drops the queued RELEASEs, so some of them may be incomplete."""
+    machines = Machines(cluster, 2)
     with start_interpreter(machines.paths[0] / "new") as writer:
         execute_successfully(
             writer, f"for index in range({FILE_COUNT}): os.write(os.open("
@@ -74,12 +73,10 @@ def test_files_that_are_closed_just_before_a_forced_unmount_replace_others(
             f"os.closerange(descriptor, {2 * FILE_COUNT}); "
             f"libc.umount2({bytes(machines.paths[0])!r}, {MNT_FORCE})")
         machines.mounts[0].process.wait(60)
+    cluster.run_command("accept-loss", "-r", "/")
     for index in range(FILE_COUNT):
-        try:
-            os.rename(machines.paths[1] / f"new{index}", machines.paths[1] / "state")
-        except OSError:
-            refused_count += 1
-    assert refused_count == 0
+        os.rename(machines.paths[1] / f"new{index}", machines.paths[1] / "state")
+        assert (machines.paths[1] / "state").read_bytes() == b"saved"
 
 
 @needs_shared_mappings

@@ -73,13 +73,10 @@ void UnreleasedHandles::remove_handle(const FuseHandle& handle) {
 
 void UnreleasedHandles::record_flush(FuseHandle& handle, pid_t thread_id) {
   if (!handle.is_writable) return;
-  // With the superblock, an opener counts as a holder until it exits.
-  if (!handle.holds_superblock || handle.is_closed_by_exit ||
-      !is_thread_of_process(thread_id, handle.opening_process_id)) {
+  if (!handle.holds_superblock) {
     announce_blocking();
     // The last close on such a mount always drops its RELEASE, so a limit would suspect its file.
-    const bool may_end_connection =
-        !handle.holds_superblock && !superblock_reference_.is_mount_attached();
+    const bool may_end_connection = !superblock_reference_.is_mount_attached();
     handle.descriptor_holders.record_close(thread_id, {device_, handle.file_id},
                                            handle.allows_stores,
                                            may_end_connection ? SIZE_MAX : kMaxInspectedEntryCount);
@@ -125,8 +122,8 @@ void UnreleasedHandles::read_queued_releases(fuse_session* session) {
 bool UnreleasedHandles::may_have_dropped_release(const FuseHandle& handle) {
   if (!connection_end_time_ || !handle.is_flushed || !handle.descriptor_holders.is_empty())
     return false;
-  // The connection was aborted, and an opener with another descriptor may have died of that.
-  if (handle.holds_superblock && !handle.is_closed_by_exit) return false;
+  // Only an abort ends such a connection early, and it may have killed an unknown holder.
+  if (handle.holds_superblock) return false;
   const MutexLock lock(mutex_);
   return *connection_end_time_ - openers_[handle.opening_process_id].close_time <
          kPendingReleaseTimeout;
