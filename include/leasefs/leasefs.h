@@ -169,6 +169,9 @@ LEASEFS_API int leasefs_fstat(leasefs_file* file, leasefs_attributes* attributes
 /* Returns 1 if a mount has lost writes to the file, so that reads of those bytes and renames fail,
  * and otherwise 0. Follows symbolic links. */
 LEASEFS_API int leasefs_is_incomplete(leasefs_client* client, const char* path);
+/* As `leasefs accept-loss`: lets the owner's file be read and renamed after lost or refused writes.
+ * Call it after repeating those writes. Follows symbolic links. */
+LEASEFS_API int leasefs_accept_loss(leasefs_client* client, const char* path);
 
 LEASEFS_API int leasefs_mkdir(leasefs_client* client, const char* path, uint32_t mode);
 LEASEFS_API int leasefs_rmdir(leasefs_client* client, const char* path);

@@ -147,6 +147,9 @@ class Client {
   bool is_incomplete(const std::string& path) {
     return detail::check_result(leasefs_is_incomplete(get_handle(), path.c_str())) != 0;
   }
+  void accept_loss(const std::string& path) {
+    detail::check_result(leasefs_accept_loss(get_handle(), path.c_str()));
+  }
   void create_directory(const std::string& path, uint32_t mode = 0755) {
     detail::check_result(leasefs_mkdir(get_handle(), path.c_str(), mode));
   }

@@ -62,6 +62,17 @@ Result<pb::Attributes> read_mounted_attributes(const std::string& path) {
   return read_entry_message<pb::Attributes>(path, kAttributesAttribute);
 }
 
+Result<std::optional<pb::Attributes>> read_descriptor_attributes(int descriptor,
+                                                                 const std::string& path) {
+  std::string value(XATTR_SIZE_MAX, '\0');
+  const ssize_t size = ::fgetxattr(descriptor, kAttributesAttribute, value.data(), value.size());
+  if (size < 0 && errno == EIO) return make_system_error(errno, path);
+  pb::Attributes attributes;
+  if (size < 0 || !attributes.ParseFromArray(value.data(), static_cast<int>(size)))
+    return std::nullopt;
+  return attributes;
+}
+
 Result<pb::DescribeLayout::Reply> read_mounted_layout(const std::string& path) {
   const auto read_page = [&](LayoutId first_layout_id) {
     return read_entry_message<pb::DescribeLayout::Reply>(

@@ -8,6 +8,9 @@
 namespace leasefs::admin {
 
 Result<pb::Attributes> read_mounted_attributes(const std::string& path);
+// Returns nothing if the descriptor's file is not on a mount.
+Result<std::optional<pb::Attributes>> read_descriptor_attributes(int descriptor,
+                                                                 const std::string& path);
 Result<pb::DescribeLayout::Reply> read_mounted_layout(const std::string& path);
 Result<pb::GetServers::Reply> read_mounted_server_names(const std::string& path);
 Status accept_mounted_loss(const std::string& path);

@@ -10,6 +10,7 @@
 #include <future>
 
 #include "admin/local_destination.h"
+#include "admin/mounted_inspection.h"
 #include "admin/permissions.h"
 #include "admin/remote_destination.h"
 #include "protocol/file_usage.h"
@@ -51,13 +52,29 @@ Result<std::optional<uint64_t>> seek_local_file(int descriptor, const std::strin
   return make_system_error(errno, "seek in " + path);
 }
 
-// Lets a mount refuse a source that is copied by plain reads. Keeps the descriptor's offset.
-Status check_local_holes(int descriptor, const std::string& path) {
+// As a rename, a copy must not put lost writes in the place of a good file.
+Status check_replacing_copy(const pb::Attributes& source, std::optional<uint64_t> hole_offset,
+                            const std::string& source_path, const std::string& target_path) {
+  // Overwrites reduce hole_bytes, and SEEK_HOLE finds only whole blocks.
+  if (!source.may_be_incomplete() ||
+      (source.hole_bytes() == 0 && hole_offset.value_or(kMaxFileSize) >= source.size())) {
+    return {};
+  }
+  return make_error(ErrorCode::kDataLost,
+                    "{} may be incomplete and has holes, so it does not replace {}; copy it to "
+                    "another name, or run `leasefs accept-loss` first",
+                    source_path, target_path);
+}
+
+// The same for a source that may be on a mount. Keeps the descriptor's offset.
+Status check_replacing_upload(int descriptor, const std::string& path,
+                              const std::string& target_path) {
+  ASSIGN_OR_RETURN(const auto source, read_descriptor_attributes(descriptor, path));
+  if (!source || !source->may_be_incomplete()) return {};
   ASSIGN_OR_RETURN(const auto offset, seek_local_file(descriptor, path, 0, SEEK_CUR));
-  if (!offset) return {};
-  RETURN_IF_ERROR(seek_local_file(descriptor, path, *offset, SEEK_DATA));
-  RETURN_IF_ERROR(seek_local_file(descriptor, path, *offset, SEEK_SET));
-  return {};
+  ASSIGN_OR_RETURN(const auto hole_offset, seek_local_file(descriptor, path, 0, SEEK_HOLE));
+  RETURN_IF_ERROR(seek_local_file(descriptor, path, offset.value_or(0), SEEK_SET));
+  return check_replacing_copy(*source, hole_offset, path, target_path);
 }
 
 // Moves to the first data at or after `offset`, and returns its range. After the last hole, that is
@@ -198,11 +215,11 @@ Result<TransferResult> upload_file(BlockingSession& session, const std::string& 
   if (::fstat(source.get_number(), &attributes) != 0) return make_system_error(errno, local_path);
   if (S_ISDIR(attributes.st_mode)) return make_system_error(EISDIR, local_path);
   const bool is_regular = S_ISREG(attributes.st_mode);
-  if (is_regular && attributes.st_size > 0) {
-    RETURN_IF_ERROR(check_local_holes(source.get_number(), local_path));
-  }
   striping.set_size_hint(is_regular ? attributes.st_size : 0);
   ASSIGN_OR_RETURN(const auto destination, resolve_file_destination(session, remote_path));
+  if (is_regular && destination.exists) {
+    RETURN_IF_ERROR(check_replacing_upload(source.get_number(), local_path, remote_path.text));
+  }
 
   pb::Open::Request request;
   request.set_write(true);
@@ -245,19 +262,13 @@ Result<TransferResult> download_file(BlockingSession& session, const ClusterPath
                       "`leasefs accept-loss` first",
                       remote_path.text);
   }
-  // As a rename, the copy must not put lost writes in the place of a good file.
   std::error_code error;
   if (attributes.may_be_incomplete() && local_path != "-" &&
       std::filesystem::is_regular_file(local_path, error)) {
-    ASSIGN_OR_RETURN(const auto current, session.get_attributes(remote_path, true));
+    ASSIGN_OR_RETURN(const auto current,
+                     session.get_attributes(remote_path, /*checks_rewrite=*/true));
     ASSIGN_OR_RETURN(const auto hole_offset, file->seek(0, client::SeekTarget::kHole));
-    if (current.may_be_incomplete() &&
-        (current.hole_bytes() > 0 || hole_offset.value_or(kMaxFileSize) < attributes.size())) {
-      return make_error(ErrorCode::kDataLost,
-                        "{} may be incomplete and has holes, so it does not replace {}; copy it to "
-                        "another name, or run `leasefs accept-loss` first",
-                        remote_path.text, local_path);
-    }
+    RETURN_IF_ERROR(check_replacing_copy(current, hole_offset, remote_path.text, local_path));
   }
   const mode_t mode = compute_mode_without_acl(get_access_acl(attributes));
   ASSIGN_OR_RETURN(const auto destination, LocalDestination::open(local_path, mode));

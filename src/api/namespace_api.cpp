@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 
 #include "api/handles.h"
+#include "protocol/system_attributes.h"
 
 using namespace leasefs;
 using namespace leasefs::api;
@@ -66,6 +67,14 @@ int leasefs_is_incomplete(leasefs_client* client, const char* path) {
   request.set_checks_rewrite(true);
   RETURN_IF_NEGATIVE(call_on_path<pb::Stat>(client, path, true, std::move(request), &reply));
   return reply.attributes().is_incomplete() ? 1 : 0;
+}
+
+int leasefs_accept_loss(leasefs_client* client, const char* path) {
+  const ErrnoGuard errno_guard;
+  pb::SetExtendedAttribute::Request request;
+  request.set_name(kAcceptLossAttribute);
+  request.set_value("1");
+  return call_on_path<pb::SetExtendedAttribute>(client, path, true, std::move(request));
 }
 
 int leasefs_mkdir(leasefs_client* client, const char* path, uint32_t mode) {

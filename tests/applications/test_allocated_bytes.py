@@ -114,7 +114,7 @@ def test_array_of_small_integers_fits_an_index_of_its_own_size(
     assert is_intact
 
 
-@parametrize_trigger("is_mapped", "a store that changes no byte is invisible", OSError)
+@pytest.mark.parametrize("is_mapped", [False, True])
 def test_complete_rewrite_ends_an_unreported_loss(
         start_cluster: StartCluster, is_mapped: bool) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1, lease="3s")
@@ -127,7 +127,8 @@ def test_complete_rewrite_ends_an_unreported_loss(
     wait_until(lambda: cluster.run_json_command("stat", "/file")["may_be_incomplete"],
                "/file has an unreported loss")
     if is_mapped:
-        store_file(path, os.urandom(MIB))
+        # A store that changes no byte is invisible, and so rewrites nothing.
+        store_file(path, bytes(byte ^ 1 for byte in path.read_bytes()))
     else:
         with open(path, "r+b") as file:
             file.write(os.urandom(MIB))

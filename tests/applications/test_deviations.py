@@ -22,9 +22,11 @@ import pytest
 from applications.contention import repeat_for
 from applications.interpreter import (execute_line, execute_successfully, read_result, send_line,
                                       start_interpreter)
+from applications.machines import Machines
 from applications.marks import needs_shared_mappings
 from applications.system_calls import expect_error, open_descriptor
 from applications.test_signals import EXIT_TIMEOUT, pause_servers
+from applications.test_unchecked_writes import lose_write
 from support.cluster import Cluster
 from support.mount import NEW_PID_NAMESPACE, needs_root
 from support.processes import pause_process, wait_until
@@ -215,3 +217,16 @@ def test_killed_program_waits_until_its_write_back_is_saved(start_cluster: Start
             expect_no_exit_after_kill(writer, "mapping.flush()")
         assert writer.wait(60) == -signal.SIGKILL
     assert other_path.read_bytes() == b"new"
+
+
+def test_copy_from_a_writable_descriptor_of_an_empty_incomplete_file_copies_nothing(
+        start_cluster: StartCluster) -> None:
+    machines = Machines(start_cluster(lease="3s"), 2)
+    root = machines.paths[1]
+    (root / "new").touch()
+    lose_write(machines, "new", 0, "LOST")
+    with (open_descriptor(root / "new", os.O_RDWR) as source,
+          open_descriptor(root / "copy", os.O_WRONLY | os.O_CREAT) as target):
+        assert os.copy_file_range(source, target, 4096) == 0
+        with expect_error(errno.EIO):
+            os.read(source, 4096)

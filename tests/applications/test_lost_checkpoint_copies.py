@@ -12,7 +12,7 @@ import pytest
 from applications.interpreter import execute_line, execute_successfully, start_interpreter
 from applications.machines import Machines
 from applications.marks import needs_shared_mappings
-from applications.system_calls import expect_error, open_descriptor
+from applications.system_calls import expect_error
 from applications.test_lost_checkpoints import OLD_CONTENT, interrupt_writer, write_bytes_at
 from applications.test_unchecked_writes import (get_attributes, lose_write,
                                                 wait_for_lost_transaction)
@@ -37,18 +37,6 @@ def test_sendfile_does_not_hide_a_lost_tail(machines: Machines, size: int) -> No
     lose_write(machines, "new", size, "LOST")
     with expect_error(errno.EIO):
         shutil.copy(root / "new", root / "copy")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the kernel copies from an empty file without a request")
-def test_copy_from_a_writable_descriptor_of_an_empty_incomplete_file_fails(
-        machines: Machines) -> None:
-    root = machines.paths[1]
-    (root / "new").touch()
-    lose_write(machines, "new", 0, "LOST")
-    with (open_descriptor(root / "new", os.O_RDWR) as source,
-          open_descriptor(root / "state", os.O_WRONLY) as target, expect_error(errno.EIO)):
-        os.copy_file_range(source, target, 4096)
 
 
 def test_refused_move_does_not_copy_through_a_symbolic_link(machines: Machines) -> None:

@@ -217,6 +217,17 @@ def test_programs_that_hide_short_reads_get_no_lost_bytes(machines):
         assert os.getxattr(path, ATTRIBUTE_NAME) == b"2100"
 
 
+def test_library_accepts_a_loss(machines):
+    lose_write(machines, "file", 0, "LOST")
+    with start_interpreter(os.devnull, env=machines.environment) as program:
+        execute_successfully(
+            program, f"library = ctypes.CDLL('{LIBRARY_BUILD_DIRECTORY}/lib/libleasefs.so')",
+            "client = ctypes.c_void_p()",
+            "assert library.leasefs_connect(None, ctypes.byref(client)) == 0",
+            "assert library.leasefs_accept_loss(client, b'file') == 0",
+            "assert library.leasefs_is_incomplete(client, b'file') == 0")
+
+
 # The second loss lies in the second request of netCDF's first read.
 @pytest.mark.parametrize("saved_size", [20_000, 1_500_000])
 def test_netcdf_gets_no_lost_bytes_if_the_mount_cannot_recognize_it(machines, tmp_path, saved_size):

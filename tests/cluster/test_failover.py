@@ -144,6 +144,7 @@ def test_retry_after_a_failover_returns_the_first_outcome(start_cluster):
     cluster = start_cluster(lease="60s")
     session = ManualSession(Protocol(cluster.start_client()))
     request = session.write_transaction("/file", session.open_file("/file"), b"once")
+    request["close"] = True  # The session would answer no LAYOUTFLUSH of the rename.
     assert session.commit_transaction(request)["is_applied"]
     rename = {"context": session.create_context(), "source": make_location("/file"),
               "target": make_location("/renamed")}

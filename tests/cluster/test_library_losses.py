@@ -64,7 +64,7 @@ def test_size_from_a_library_stat_survives_an_eviction(cluster):
     assert client.get_size("/file") >= size
 
 
-def test_file_with_repeated_writes_replaces_another(cluster):
+def test_file_with_repeated_writes_replaces_another_after_a_full_rewrite(cluster):
     client = cluster.start_client()
     client.write_file("/state", b"old")
     file = client.open_file("/state.tmp", "w")
@@ -75,8 +75,9 @@ def test_file_with_repeated_writes_replaces_another(cluster):
     with pytest.raises(ClientError):
         file.close()
     client.write_file("/state.tmp", b"tail", 4)
-    with contextlib.suppress(ClientError):
-        client.rename_file("/state.tmp", "/state")
+    expect_refused_rename(client)
+    client.write_file("/state.tmp", b"head")
+    client.rename_file("/state.tmp", "/state")
     assert client.read_file("/state") == b"headtail"
 
 
@@ -90,7 +91,7 @@ def test_rename_commits_the_writes_of_the_same_client(cluster):
 
 
 @pytest.mark.parametrize("piece_count", [2, 2000])
-def test_rename_is_refused_until_every_lost_write_is_repeated(cluster, piece_count):
+def test_rename_is_refused_until_a_rewrite_reaches_the_last_lost_write(cluster, piece_count):
     client, writer = cluster.start_client(), cluster.start_client("writer")
     client.write_file("/state", b"old")
     client.write_file("/state.tmp", b"head")
@@ -99,8 +100,7 @@ def test_rename_is_refused_until_every_lost_write_is_repeated(cluster, piece_cou
     expect_refused_rename(client)
     lose_writes(writer, pieces)
     expect_refused_rename(client)
-    with writer.open_file("/state.tmp", "w") as file:
-        file.write_pieces(pieces[:-1])
+    writer.write_file("/state.tmp", b"r" * pieces[-1][0])
     expect_refused_rename(client)
     with writer.open_file("/state.tmp", "w") as file:
         file.write_pieces(pieces[-1:])
@@ -116,12 +116,12 @@ def test_repeated_writes_do_not_hide_the_loss_of_another_client(cluster):
     expect_refused_rename(client)
 
 
-def test_writes_that_another_client_repeats_allow_the_rename(cluster):
+def test_rewrite_by_another_client_allows_the_rename(cluster):
     client = cluster.start_client()
     client.write_file("/state", b"old")
     client.write_file("/state.tmp", b"head")
     lose_writes(cluster.start_client("other"), [(4, b"tail")])
-    client.write_file("/state.tmp", b"tail", 4)
+    client.write_file("/state.tmp", b"headtail")
     client.rename_file("/state.tmp", "/state")
     assert client.read_file("/state") == b"headtail"
 

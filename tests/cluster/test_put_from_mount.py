@@ -30,6 +30,6 @@ def test_put_replaces_no_file_by_the_holes_of_a_crashed_writer(
     with source_path.open("rb") as source:
         result = cluster.run_command("put", "-" if uses_stdin else source_path, "/checkpoint",
                                      stdin=source, check=not is_writer_killed)
-    assert ("Input/output error" in result.stderr) == is_writer_killed
+    assert ("may be incomplete" in result.stderr) == is_writer_killed
     matching_count = client.read_file("/checkpoint").count(b"o" if is_writer_killed else b"n")
     assert matching_count == 3 * MIB
