@@ -25,6 +25,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [fenced-recalls](fenced-recalls.md) | A new epoch after each round of recalls | P2 without an exception, and no fence in a checkpoint |
 | [clock-violations](clock-violations.md) | A probe before each commit, and a drift allowance that narrows to the measured rate | A stopped clock fails the commit; it had reordered 10 of 10 writes |
 | [incomplete-mark](incomplete-mark.md) | A mount reports the ranges of lost writes, and the file keeps them | Lost bytes give `EIO` in place of zeros, and the file cannot be renamed |
+| [two-loss-states](two-loss-states.md) | Two states with exact rules; replicas record lost writes and verify rewrites; a rank is known by its environment | None of 24 jobs of three MPI libraries replaced its checkpoint at a quota or on a full cluster |
 | [eviction-timeout](eviction-timeout.md) | Tickets expire after a lease; the lease ends after 120 s or on a conflict | A stall of 100 s costs no write or lock, where 13 s had |
 | [hard-mount](hard-mount.md) | The calls of a mount wait through an outage, and log the reason | No timeout loses the writes of a program that ignores errors |
 | [space-grants](space-grants.md) | The metadata server grants space per layout and stripe | A full cluster fails `write` within 0.8 s, where only `close` had failed; no added request on a cluster with room |
@@ -172,23 +173,15 @@ Open:
 - [Three cases that space grants do not cover (open)](bugs/limits-of-space-grants.md)
 - [A modified client passes a byte quota (open)](bugs/modified-client-passes-quota.md)
 - [An ompio read after `umount -f` succeeds without data (open)](bugs/ompio-forced-unmount.md)
-- [A refused write hides committed bytes that ompio was not to change (open)](bugs/ompio-hidden-saved-bytes.md)
-- [A refused ompio write of an instrumented program leaves no mark (open)](bugs/ompio-instrumented-programs.md)
-- [A refused ompio overwrite reads as the older bytes, and data sieving clears its mark (partly fixed)](bugs/ompio-refused-overwrite.md)
-- [The next `MPI_File_write_shared` clears the mark of a refused one (open)](bugs/ompio-shared-pointer.md)
-- [The blocks that ompio skips after a failed write read as zeros (open)](bugs/ompio-skipped-system-calls.md)
-- [The mount does not recognize ompio in a hidden rank, or with built-in components (open)](bugs/ompio-unrecognized.md)
 - [A data server without a running peer clock accepts an expired ticket (a stated limit)](bugs/peer-clock-limits.md)
 - [The replacement of a hung disk was not used (open)](bugs/replacement-of-hung-disk-unused.md)
 - [After a restart, a reassigned copy can return to its full disk and stall (open)](bugs/restart-during-reassigned-copy.md)
-- [A rank's own pread or pwrite counted as a call of ompio (partly fixed)](bugs/stale-ompio-address.md)
 - [A node acts on a stopped clock until its next message (fixed, with limits)](bugs/stopped-clocks.md)
 - [syncfs commits nothing (open)](bugs/syncfs.md)
 - [A truncate directly after a writer's power loss does not end its loss (open)](bugs/truncate-before-missed-renewal.md)
 - [A write stalls if two data servers have slow links (open)](bugs/two-slow-servers.md)
 - [A rewrite may end before the unannounced writes of a crashed client (open)](bugs/unannounced-growth.md)
 - [The deleting user needs `--to` for another user's tree from before an upgrade (open)](bugs/undelete-of-old-shared-tree.md)
-- [A data server acknowledges a write notice that it cannot save (open)](bugs/unsaved-write-notice.md)
 - [A write-back saves one extent per run of changed bytes (open)](bugs/write-back-omits-unchanged-bytes.md)
 
 Fixed; an entry names any part that remains:
@@ -343,10 +336,16 @@ Fixed; an entry names any part that remains:
 - [A mount of 0.1.0 marked nothing and read lost bytes as zeros](bugs/old-mount-reads-lost-bytes.md)
 - [`undelete` misjudged the directories of entries that 8280f62 made](bugs/old-trash-entries-misjudge-directories.md)
 - [An untraced rank's own append gets SIGBUS after a lost write](bugs/ompio-append-after-loss.md)
+- [A refused write hides committed bytes that ompio was not to change (superseded)](bugs/ompio-hidden-saved-bytes.md)
 - [Open MPI ignored failed reads and writes](bugs/ompio-ignores-errors.md)
+- [A refused ompio write of an instrumented program leaves no mark (superseded)](bugs/ompio-instrumented-programs.md)
 - [A refused write of ompio through an interposer left no mark](bugs/ompio-interposer.md)
 - [An Open MPI read succeeded without data after the mount had ended](bugs/ompio-read-after-mount-exit.md)
+- [A refused ompio overwrite reads as the older bytes, and data sieving clears its mark (superseded)](bugs/ompio-refused-overwrite.md)
 - [The remainder of a failed Open MPI write read as zeros](bugs/ompio-remainder-reads-as-zeros.md)
+- [The next `MPI_File_write_shared` clears the mark of a refused one (superseded)](bugs/ompio-shared-pointer.md)
+- [The blocks that ompio skips after a failed write read as zeros (superseded)](bugs/ompio-skipped-system-calls.md)
+- [The mount does not recognize ompio in a hidden rank, or with built-in components (superseded)](bugs/ompio-unrecognized.md)
 - [An Open MPI write after a lost lock left no mark](bugs/ompio-write-after-lost-lock.md)
 - [The writes of ompio after a lost write got no mark](bugs/ompio-writes-after-loss.md)
 - [On a full cluster, one server failure lost the writes to a file with one stripe](bugs/one-stripe-file-has-no-replacement.md)
@@ -474,6 +473,7 @@ Fixed; an entry names any part that remains:
 - [Opening a sparse file gave ENOSPC on a nearly empty cluster](bugs/sparse-file-reserves-all-space.md)
 - [Another machine's read made a mapping lose its stores](bugs/split-write-back.md)
 - [The rest of a killed process's write extended the next job's file](bugs/split-write-of-killed-caller.md)
+- [A rank's own pread or pwrite counted as a call of ompio (superseded)](bugs/stale-ompio-address.md)
 - [A rebalance to an isolated target waited silently, and blocked drains](bugs/stalled-rebalance-blocks-drain.md)
 - [A metadata server that outlived a restore continued its old state](bugs/standby-outlives-restore.md)
 - [`fstat` showed an old or an uncommitted size, and `open` a false `ELOOP`](bugs/stat-answers.md)
@@ -498,6 +498,7 @@ Fixed; an entry names any part that remains:
 - [An unlock without a lock committed nothing](bugs/unlock-without-lock.md)
 - [A server stored replicas below the mount point of its absent disk](bugs/unmounted-data-disk.md)
 - [A checkpoint with lost writes replaced the last good one](bugs/unreported-loss.md)
+- [A data server acknowledges a write notice that it cannot save (superseded)](bugs/unsaved-write-notice.md)
 - [Commands exited with 0 although their output was not written](bugs/unwritten-output-exits-with-zero.md)
 - [A mount crashed after `fallocate` or `copy_file_range` and a last `close`](bugs/use-after-reply.md)
 - [The watchdog waited for a caller that waited for the dead mount](bugs/watchdog-waits-for-caller.md)
@@ -520,6 +521,7 @@ Fixed; an entry names any part that remains:
 | [failure-stall](failure-stall.md) | The spare servers, and one stripe per server | [placement-rings](placement-rings.md) |
 | [metadata-size](metadata-size.md), [replica-index](replica-index.md) | The limit of 1 GiB, and the index of empty stripes | [placement-rings](placement-rings.md) |
 | [metadata-restore](metadata-restore.md), and the bug entries on restores | The merge of replicas while clients run, with its marks and permission records; the restore number remains | [restore-decides-once](restore-decides-once.md) |
+| [incomplete-mark](incomplete-mark.md), and the bug entries on ompio, notices and rewrites | The 128 ranges, the write notices, the inference of rewrites and the inspection of stacks | [two-loss-states](two-loss-states.md) |
 | [repair-planning](repair-planning.md) | The scan of all files | [replica-index](replica-index.md) |
 | [write-ordering](write-ordering.md) | The wait on every call, for regular patterns | [stamp-leases](stamp-leases.md) |
 | [writable-handle-reads](writable-handle-reads.md) | The commit before a read by a file's only writer | [own-writes](own-writes.md) |

@@ -1,4 +1,6 @@
-# A refused write hides committed bytes that ompio was not to change (open)
+# A refused write hides committed bytes that ompio was not to change (superseded)
+
+See [two-loss-states](../two-loss-states.md) for today's behaviour.
 
 - **Found by** an independent tester, a model, as a regression from 6015485. At 0ba6e3f the file is marked in both cases, but the bytes stay readable.
 - **How it shows.** A quota refuses a collective write with gaps, and the committed bytes in the gaps give `EIO`. Or it refuses a library's own `pwrite`, whose result is checked, and the older bytes of that other file give `EIO`. `leasefs accept-loss` makes them readable again.

@@ -1,4 +1,6 @@
-# A refused ompio write of an instrumented program leaves no mark (open)
+# A refused ompio write of an instrumented program leaves no mark (superseded)
+
+See [two-loss-states](../two-loss-states.md) for today's behaviour.
 
 - **Found by** an independent tester, a model. A job exceeds a quota. Each write and `MPI_File_sync` returns `MPI_SUCCESS`, and the truncated file replaces the previous checkpoint. It shows in two kinds of program.
 - **Built with `-fsanitize=address`.** `find_call_origin()` inspects 256 bytes of the stack, and the frame of the `pwrite` interceptor is larger, so it finds no address of ompio. The limit dates from 1c7499b. `-fsanitize=thread` passes.

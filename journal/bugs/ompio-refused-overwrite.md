@@ -1,4 +1,6 @@
-# A refused ompio overwrite reads as the older bytes, and data sieving clears its mark (partly fixed)
+# A refused ompio overwrite reads as the older bytes, and data sieving clears its mark (superseded)
+
+See [two-loss-states](../two-loss-states.md) for today's behaviour.
 
 - **Found by** an independent tester, a model. A quota refuses an overwrite of ompio. The file is marked, but the lost range reads as the older bytes without an error.
 - **Consequence.** A collective write with gaps reads its whole range and writes it back. If one of other blocks follows when there is room again, it rewrites the older bytes and clears the mark. A job without `MPI_File_sync` exits with 0, and its file, with one stale variable, replaces the previous checkpoint.

@@ -1,4 +1,6 @@
-# A data server acknowledges a write notice that it cannot save (open)
+# A data server acknowledges a write notice that it cannot save (superseded)
+
+See [two-loss-states](../two-loss-states.md) for today's behaviour.
 
 Fixed for full disks; open for disks that hang.
 

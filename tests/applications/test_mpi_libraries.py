@@ -1,6 +1,6 @@
 """A job that runs out of space replaces no checkpoint, whichever MPI library it uses.
 
-LEASEFS_MPI_PREFIXES names further installations, separated by colons; see docs/testing.md.
+LEASEFS_MPI_PREFIXES names further installations, separated by colons; see docs/posix.md.
 """
 
 import errno
