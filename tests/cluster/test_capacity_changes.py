@@ -31,10 +31,23 @@ def test_capacity_holds_after_disks_are_added(
 
 
 @needs_root
+@pytest.mark.parametrize("write_mib", [1, 16])
+def test_available_space_of_many_disks_fits_with_large_writes(
+        start_cluster: StartCluster, mount_disks: MountDisks, write_mib: int) -> None:
+    cluster = start_cluster(data_servers=3, metadata_servers=1)
+    for node in cluster.list_nodes("ds"):
+        mount_disks(cluster, node, [24] * 12)
+    size_mib = get_available_mib(cluster)
+    with open(cluster.mount().path / "file", "wb") as file:
+        for offset_mib in range(0, size_mib, write_mib):
+            file.write(os.urandom(min(write_mib, size_mib - offset_mib) * MIB))
+
+
+@needs_root
 @pytest.mark.parametrize("write_mib", [1, pytest.param(16, marks=pytest.mark.xfail(
     strict=True, raises=ClientError,
     reason="a call's bytes for all disks of a server must fit on its fullest disk"))])
-def test_available_space_of_many_disks_fits_with_large_writes(
+def test_large_library_writes_get_the_available_space_of_many_disks(
         start_cluster: StartCluster, mount_disks: MountDisks, write_mib: int) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=1)
     for node in cluster.list_nodes("ds"):

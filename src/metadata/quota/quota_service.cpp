@@ -147,13 +147,15 @@ Result<pb::StatFileSystem::Reply> QuotaService::stat_file_system(
     const Caller& caller, const pb::StatFileSystem::Request& request) {
   const State& state = term_.state;
   // A process can keep a removed inode as its working directory, or open.
-  const bool is_removed = state.find_inode(request.location().base_id()) == nullptr;
+  const FileId base_id = request.location().base_id();
+  const bool is_removed = base_id != 0 && state.find_inode(base_id) == nullptr;
   ASSIGN_OR_RETURN(const Inode* inode, resolve_inode(state, caller.credentials,
                                                      is_removed ? pb::Location::default_instance()
                                                                 : request.location()));
   const FileId directory_id =
       inode->is_directory() ? inode->get_id() : compute_charge(state, inode->get_id()).directory_id;
-  const Inode& directory = *state.find_inode(directory_id != 0 ? directory_id : kRootId);
+  const Inode& directory =
+      state.inodes.at(state.inodes.contains(directory_id) ? directory_id : kRootId);
   ASSIGN_OR_RETURN(auto space, space_.compute_cluster_space(directory.attributes.striping()));
 
   pb::StatFileSystem::Reply reply;

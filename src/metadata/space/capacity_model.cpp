@@ -14,8 +14,9 @@ namespace {
 
 // For the batch headers and records in a replica that is written sequentially.
 constexpr double kDataBytesPerOverheadByte = 128;
-// A mount splits larger write calls.
-constexpr uint64_t kMaxCallBytes = kMiB;
+// A grant needs room for the whole call, and for its reserve, on each disk of a server with
+// several. A mount splits calls above 1 MiB.
+constexpr uint64_t kCallMarginBytes = 2 * kMiB;
 
 // One server of the file. All replicas of the file grow at the same rate.
 struct Member {
@@ -73,18 +74,15 @@ absl::flat_hash_map<ServerId, uint64_t> sum_written_replica_bytes(const SpaceLed
 // Completes `members`, which have their server_id and replica_count. Their free_bytes are those
 // that the server is about to free. Returns the target count of the file; see FileSpace.
 size_t measure_members(const SpaceLedger& ledger, const DataServers& servers, uint32_t mirror_count,
-                       const Striping& striping, std::vector<Member>& members) {
+                       bool has_reserve, std::vector<Member>& members) {
   std::vector<uint32_t> domain_indexes;
   for (Member& member : members) {
     member.domain_index = servers.get_server(member.server_id).domain_index;
     domain_indexes.push_back(member.domain_index);
   }
   const size_t target_count =
-      striping.stripe_count > 1 ? count_replacement_targets(domain_indexes, mirror_count) : 0;
+      has_reserve ? count_replacement_targets(domain_indexes, mirror_count) : 0;
   const double max_count = std::ranges::max(members, {}, &Member::replica_count).replica_count;
-  // A grant needs room for all of a call's stripes on each disk of the server, and for their
-  // reserve.
-  const uint64_t call_margin_bytes = 2 * subtract_saturating(kMaxCallBytes, striping.stripe_unit);
   auto written_bytes = sum_written_replica_bytes(ledger);
   for (Member& member : members) {
     const ServerId id = member.server_id;
@@ -102,7 +100,7 @@ size_t measure_members(const SpaceLedger& ledger, const DataServers& servers, ui
           subtract_saturating(disk.free_bytes(), disk.unreserved_bytes());
       member.disk_sizes.push_back(
           subtract_saturating(disk.free_bytes() + member.free_bytes / report.disks_size(),
-                              std::min(disk_reserved_bytes, reserved_bytes) + call_margin_bytes +
+                              std::min(disk_reserved_bytes, reserved_bytes) + kCallMarginBytes +
                                   share.unsampled_bytes / report.disks_size()));
     }
     member.free_bytes =
@@ -184,7 +182,8 @@ uint64_t compute_file_bytes(const SpaceLedger& ledger, const DataServers& server
   if (members.empty()) return 0;
   // For a file with one stripe, the spares are members.
   const bool has_one_stripe = striping.stripe_count == 1;
-  const size_t target_count = measure_members(ledger, servers, mirror_count, striping, members);
+  const size_t target_count =
+      measure_members(ledger, servers, mirror_count, !has_one_stripe, members);
   std::map<uint32_t, uint64_t> bytes_by_domain;
   for (const Member& member : members) bytes_by_domain[member.domain_index] += member.free_bytes;
   const uint64_t usable_bytes =
@@ -197,7 +196,42 @@ uint64_t compute_file_bytes(const SpaceLedger& ledger, const DataServers& server
                            striping.stripe_count, striping.stripe_unit, has_reserve);
 }
 
+std::optional<uint64_t> find_file_limit(const pb::SpaceReport& report, FileId file_id) {
+  const auto& limits = report.file_limits();
+  const auto found = std::ranges::lower_bound(limits, file_id, {}, &pb::FileFreeSpace::file_id);
+  if (found == limits.end() || found->file_id() != file_id) return std::nullopt;
+  return found->free_bytes();
+}
+
 }  // namespace
+
+SpaceLedger::ServerSpace CapacityModel::get_file_share(ServerId server_id, FileId file_id) const {
+  SpaceLedger::ServerSpace share = ledger_.get_share(server_id);
+  const pb::SpaceReport& report = servers_.get_server(server_id).report.space();
+  if (report.disks().empty()) return share;
+  const uint64_t free_bytes =
+      find_file_limit(report, file_id).value_or(report.min_disk_free_bytes());
+  // What the server has yet to assign to a disk may go to any.
+  const SpaceLedger::ServerSpace& server = ledger_.get_server(server_id);
+  const uint64_t unassigned_bytes =
+      subtract_saturating(server.replacement_bytes + server.spare_bytes, report.reserved_bytes()) +
+      subtract_saturating(server.copy_bytes, server.reported_copy_bytes) / report.disks_size();
+  share.disk_limit_bytes = std::min(subtract_saturating(free_bytes, unassigned_bytes),
+                                    ledger_.get_max_growth_bytes(server_id, file_id));
+  return share;
+}
+
+uint64_t CapacityModel::get_available_bytes(ServerId server_id, FileId file_id) const {
+  const SpaceLedger::ServerSpace server = get_file_share(server_id, file_id);
+  return subtract_saturating(
+      server.get_grantable_bytes(ledger_.find_file(file_id)->get_target_count(server_id)),
+      server.get_charged_bytes());
+}
+
+bool CapacityModel::has_disk_limit(ServerId server_id, FileId file_id) const {
+  const pb::SpaceReport& report = servers_.get_server(server_id).report.space();
+  return !report.is_unbalanced() || find_file_limit(report, file_id);
+}
 
 CapacityModel::ClusterSpace CapacityModel::compute_cluster_space(
     const pb::StripingOptions& striping) const {
@@ -209,7 +243,7 @@ CapacityModel::ClusterSpace CapacityModel::compute_cluster_space(
     if (!server.is_up() || term_.state.get_server(server.id).is_draining()) continue;
     capacity_bytes[server.domain_index] += server.report.capacity_bytes();
     free_bytes[server.domain_index] +=
-        server.report.is_full() ? 0 : term_.space_ledger.get_share(server.id).free_bytes;
+        server.report.is_full() ? 0 : ledger_.get_share(server.id).free_bytes;
   }
   ClusterSpace space{.capacity_bytes = compute_mirrored_bytes(capacity_bytes, mirror_count),
                      .free_bytes = compute_mirrored_bytes(free_bytes, mirror_count)};
@@ -228,16 +262,15 @@ CapacityModel::ClusterSpace CapacityModel::compute_cluster_space(
       striping.stripe_unit() != 0 ? striping.stripe_unit() : term_.options.stripe_unit,
       replica_count / mirror_count};
   space.available_bytes = std::min(
-      space.free_bytes, compute_file_bytes(term_.space_ledger, servers_, std::move(members),
-                                           mirror_count, file_striping, /*may_move=*/true));
+      space.free_bytes, compute_file_bytes(ledger_, servers_, std::move(members), mirror_count,
+                                           file_striping, /*may_move=*/true));
   return space;
 }
 
 uint64_t CapacityModel::compute_growth_bytes(const File& file, bool counts_removals) const {
-  const SpaceLedger& ledger = term_.space_ledger;
   std::vector<uint32_t> counts = file.placement.stripes.count_writable_replicas();
   counts.resize(term_.state.servers.size() + 1);
-  if (const SpaceLedger::FileSpace* space = ledger.find_file(file.id)) {
+  if (const SpaceLedger::FileSpace* space = ledger_.find_file(file.id)) {
     for (const ServerId id : space->spare_ids) ++counts[id];
   }
   std::vector<Member> members;
@@ -248,10 +281,10 @@ uint64_t CapacityModel::compute_growth_bytes(const File& file, bool counts_remov
     members.push_back(
         {.server_id = id,
          .replica_count = static_cast<double>(counts[id]),
-         .free_bytes = counts_removals ? ledger.get_unreported_bytes(id, removed_bytes) : 0});
+         .free_bytes = counts_removals ? ledger_.get_unreported_bytes(id, removed_bytes) : 0});
   }
   // A move would also need room for the bytes that the file has.
-  return compute_file_bytes(ledger, servers_, std::move(members), file.mirror_count,
+  return compute_file_bytes(ledger_, servers_, std::move(members), file.mirror_count,
                             file.placement.get_striping(),
                             /*may_move=*/get_charged_bytes(file) == 0);
 }

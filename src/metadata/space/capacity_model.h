@@ -1,5 +1,6 @@
-// Predicts how much of a sequentially written file the space grants will admit, for `df` and
-// `fallocate`. Each figure is meant as a lower bound. See journal/capacity-model.md.
+// What fits: on one server now, for space grants, and into a sequentially written file, for `df`
+// and `fallocate`. The latter is meant as a lower bound of the former. See
+// journal/capacity-model.md.
 #pragma once
 
 #include "metadata/servers/data_servers.h"
@@ -17,6 +18,14 @@ class CapacityModel {
 
   CapacityModel(const Term& term, const DataServers& servers) : term_(term), servers_(servers) {}
 
+  // The server's share of the space, limited to that of the fullest disk that the file can use.
+  // For a server that is down it follows from the last heartbeat.
+  [[nodiscard]] SpaceLedger::ServerSpace get_file_share(ServerId server_id, FileId file_id) const;
+  // What that share leaves for a further grant. The ledger must have the file.
+  [[nodiscard]] uint64_t get_available_bytes(ServerId server_id, FileId file_id) const;
+  // False while the share presumes a disk that the file may not use.
+  [[nodiscard]] bool has_disk_limit(ServerId server_id, FileId file_id) const;
+
   // Uses the mirror count and the stripe unit of `striping`, or the defaults for those that are 0.
   [[nodiscard]] ClusterSpace compute_cluster_space(const pb::StripingOptions& striping) const;
   // The bytes by which `file` can grow. With `counts_removals`, once the data servers have freed
@@ -26,6 +35,7 @@ class CapacityModel {
  private:
   const Term& term_;
   const DataServers& servers_;
+  const SpaceLedger& ledger_ = term_.space_ledger;
 };
 
 }  // namespace leasefs::metadata

@@ -24,6 +24,9 @@ constexpr Duration kRestartTimeout = 10s;
 // more.
 constexpr Duration kSizeReportTimeout = 3s;
 
+// For this long, a write waits for a move of its file that copies nothing. A mount has no timeout.
+constexpr Duration kIdleMoveTimeout = 20s;
+
 Status check_amount(const pb::SpaceAmount& amount, const File& file, uint64_t max_base_bytes = 0) {
   const auto& stripes = amount.stripes();
   if (stripes.size() == amount.extra_bytes_size() && amount.base_bytes() <= max_base_bytes &&
@@ -75,13 +78,6 @@ bool is_charged_to(const SpaceLedger::FileSpace& file, ServerId server_id) {
   return file.has_spare(server_id) ||
          std::ranges::binary_search(file.replica_counts, server_id, {},
                                     &SpaceLedger::ReplicaCount::server_id);
-}
-
-std::optional<uint64_t> find_file_limit(const pb::SpaceReport& report, FileId file_id) {
-  const auto& limits = report.file_limits();
-  const auto found = std::ranges::lower_bound(limits, file_id, {}, &pb::FileFreeSpace::file_id);
-  if (found == limits.end() || found->file_id() != file_id) return std::nullopt;
-  return found->free_bytes();
 }
 
 }  // namespace
@@ -258,7 +254,7 @@ Result<pb::GetSpace::Reply> SpaceService::get_space(const Caller& caller,
         file, request.required().stripes().empty() ? 0 : request.required().extra_bytes(0));
     const auto required_bytes = sum_by_server(*ledger_.find_file(file.id), request.required());
     for (const auto [server_id, byte_count] : required_bytes) {
-      if (byte_count <= get_available_bytes(server_id, file.id)) continue;
+      if (byte_count <= capacity_.get_available_bytes(server_id, file.id)) continue;
       ASSIGN_OR_RETURN(*reply.mutable_delay_reason(),
                        resolve_shortage(*layout, server_id, byte_count));
       return reply;
@@ -302,29 +298,6 @@ Result<CapacityModel::ClusterSpace> SpaceService::compute_cluster_space(
   return capacity_.compute_cluster_space(striping);
 }
 
-SpaceLedger::ServerSpace SpaceService::get_file_share(ServerId server_id, FileId file_id) const {
-  SpaceLedger::ServerSpace share = ledger_.get_share(server_id);
-  const pb::SpaceReport& report = servers_.get_server(server_id).report.space();
-  if (report.disks().empty()) return share;
-  const uint64_t free_bytes =
-      find_file_limit(report, file_id).value_or(report.min_disk_free_bytes());
-  // What the server has yet to assign to a disk may go to any.
-  const SpaceLedger::ServerSpace& server = ledger_.get_server(server_id);
-  const uint64_t unassigned_bytes =
-      subtract_saturating(server.replacement_bytes + server.spare_bytes, report.reserved_bytes()) +
-      subtract_saturating(server.copy_bytes, server.reported_copy_bytes) / report.disks_size();
-  share.disk_limit_bytes = std::min(subtract_saturating(free_bytes, unassigned_bytes),
-                                    ledger_.get_max_growth_bytes(server_id, file_id));
-  return share;
-}
-
-uint64_t SpaceService::get_available_bytes(ServerId server_id, FileId file_id) const {
-  const SpaceLedger::ServerSpace server = get_file_share(server_id, file_id);
-  return subtract_saturating(
-      server.get_grantable_bytes(ledger_.find_file(file_id)->get_target_count(server_id)),
-      server.get_charged_bytes());
-}
-
 // Such grants take at most half of a server's space, so that most requests need no recall, and
 // copies and compaction have room.
 uint64_t SpaceService::choose_base_bytes(FileId file_id, uint64_t max_bytes) const {
@@ -335,7 +308,7 @@ uint64_t SpaceService::choose_base_bytes(FileId file_id, uint64_t max_bytes) con
   std::vector<SpaceLedger::ReplicaCount> counts = file.replica_counts;
   for (const ServerId spare_id : file.spare_ids) counts.push_back({spare_id, 1});
   for (const auto [server_id, count] : counts) {
-    const SpaceLedger::ServerSpace server = get_file_share(server_id, file_id);
+    const SpaceLedger::ServerSpace server = capacity_.get_file_share(server_id, file_id);
     if (now < server.recall_end_time) return 0;
     const uint64_t byte_count =
         subtract_saturating(server.get_grantable_bytes(file.get_target_count(server_id)) / 2,
@@ -370,7 +343,7 @@ pb::SpaceAmount SpaceService::limit_desired_bytes(FileId file_id,
   for (const auto [server_id, byte_count] : sum_by_server(*ledger_.find_file(file_id), desired)) {
     if (term_.get_time() < ledger_.get_server(server_id).recall_end_time) return {};
     const uint64_t max_bytes =
-        get_available_bytes(server_id, file_id) / kAvailableBytesPerDesiredByte;
+        capacity_.get_available_bytes(server_id, file_id) / kAvailableBytesPerDesiredByte;
     if (byte_count > max_bytes) {
       fraction = std::min(fraction, static_cast<double>(max_bytes) / byte_count);
     }
@@ -388,12 +361,12 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
   if (!ledger_.get_server(server_id).has_report)
     return fmt::format("data server {} has not reported its space", name);
   const pb::SpaceReport& report = servers_.get_server(server_id).report.space();
-  if (report.is_unbalanced() && !find_file_limit(report, layout.file_id)) {
+  if (!capacity_.has_disk_limit(server_id, layout.file_id)) {
     return fmt::format("data server {} has not reported the space on the file's disks", name);
   }
   ledger_.extend_shortage(server_id, term_.get_time());
   recall_grants(server_id);
-  const SpaceLedger::ServerSpace server = get_file_share(server_id, layout.file_id);
+  const SpaceLedger::ServerSpace server = capacity_.get_file_share(server_id, layout.file_id);
   std::optional<ClusterTime>& wait_start_time = grants_.at(layout.id).wait_start_time;
   std::optional<LocalTime>& deletion_wait_time = grants_.at(layout.id).deletion_wait_time;
   if (!wait_start_time) deletion_wait_time = term_.runtime.get_time();
@@ -437,7 +410,9 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
       term_.get_time() - *wait_start_time < kSizeReportTimeout.count()) {
     return fmt::format("data server {} has not reported the sizes of its written replicas", name);
   }
-  if (move_replicas(layout, server_id, required_bytes)) {
+  const bool may_wait_for_move = term_.get_time() - *wait_start_time < kIdleMoveTimeout.count() ||
+                                 is_any_copy_progressing(term_.state.files.at(layout.file_id));
+  if (may_wait_for_move && move_replicas(layout, server_id, required_bytes)) {
     return fmt::format("the file is moving away from data server {}", name);
   }
   wait_start_time.reset();
@@ -511,6 +486,17 @@ bool SpaceService::is_replacement_syncing(const File& file, ServerId server_id) 
   return std::ranges::any_of(file.placement.stripes.find_stripes(server_id), [&](uint32_t stripe) {
     const StripePlacement placement = file.placement.stripes[stripe];
     return std::ranges::count_if(placement.replicas, is_syncing) >= file.mirror_count;
+  });
+}
+
+bool SpaceService::is_any_copy_progressing(const File& file) const {
+  const auto is_progressing = [this](const ReplicaPlacement& replica) {
+    const RegisteredServer& server = servers_.get_server(replica.server_id);
+    return replica.state == pb::REPLICA_SYNCING && server.is_up() &&
+           term_.runtime.get_time() - server.last_copy_time < kIdleMoveTimeout;
+  };
+  return std::ranges::any_of(file.placement.stripes.get_explicit_stripes(), [&](const auto& entry) {
+    return std::ranges::any_of(entry.value.replicas, is_progressing);
   });
 }
 

@@ -65,10 +65,6 @@ class SpaceService {
   void remove_grant(LayoutId layout_id, uint64_t max_stored_bytes);
   void encode_grant(const LayoutGrant& grant, pb::SpaceGrant& message) const;
 
-  // The server's share of the space, limited to that of the fullest disk that the file can use.
-  // For a server that is down it follows from the last heartbeat.
-  [[nodiscard]] SpaceLedger::ServerSpace get_file_share(ServerId server_id, FileId file_id) const;
-  [[nodiscard]] uint64_t get_available_bytes(ServerId server_id, FileId file_id) const;
   // The bytes for each stripe that a layout gets without having asked for them.
   [[nodiscard]] uint64_t choose_base_bytes(FileId file_id, uint64_t max_bytes) const;
   // The same for an OPEN. In a storm of them it reuses the result, which takes a pass over all of
@@ -88,6 +84,8 @@ class SpaceService {
                                                          uint64_t required_bytes) const;
   // True if a full set of other servers is copying one of the stripes that the server has.
   [[nodiscard]] bool is_replacement_syncing(const File& file, ServerId server_id) const;
+  // True if a server that is up and has a syncing replica of `file` has copied bytes recently.
+  [[nodiscard]] bool is_any_copy_progressing(const File& file) const;
   // Returns true if the file's placement has changed, or can once a server is back or a copy ends.
   bool move_replicas(const Layout& layout, ServerId server_id, uint64_t required_bytes);
 

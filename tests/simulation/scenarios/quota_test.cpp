@@ -100,6 +100,30 @@ TEST_P(QuotaTest, GrantOfCrashedClientReturnsToOthers) {
   fill_quota();
 }
 
+// Each audit finds more stored bytes than the file is charged, and must recognize them as garbage.
+TEST_P(QuotaTest, AuditsUnderFaultsChargeNoOverwrite) {
+  Writer& writer = open_writer();
+  const std::string bytes(kLimitBytes, 'x');
+  const std::array pieces{client::WritePiece{0, bytes}};
+  for (int round = 0; round < 8; ++round) {
+    ASSERT_THAT(simulator.run_task(writer.file->write(pieces), 60s), is_ok());
+    simulator.run_for(simulator.get_random().draw_duration({0s, 2500ms}));
+    ASSERT_THAT(simulator.run_task(writer.file->sync(), 60s), is_ok());
+    simulator.run_for(simulator.get_random().draw_duration({0s, 2500ms}));
+    if (round % 3 == 1) {
+      MetadataMachine& active = *cluster.find_active_server();
+      active.crash_process();
+      active.start_process();
+    } else if (round % 3 == 2) {
+      auto& machine = simulator.get_random().draw_element(cluster.get_data_machines());
+      machine->crash_process();
+      machine->start_process();
+    }
+  }
+  writer.size = kLimitBytes;
+  fill_quota();
+}
+
 TEST_P(QuotaTest, WriteWaitsForUnlinkedFileThatIsClosedSoon) {
   Writer& holder = open_writer();
   Writer& writer = open_writer();

@@ -24,6 +24,20 @@ TEST(AllocationTest, NeverCountsDataAsHole) {
   }
 }
 
+TEST(AllocationTest, UnreportedBytesFillHolesAndThenExceedTheSize) {
+  Allocation allocation;
+  allocation.record_change(0, 1000, 100, 100);
+  allocation.add_unreported_bytes(1400);
+  EXPECT_EQ(allocation, (Allocation{.hole_bytes = 0, .excess_bytes = 500}));
+  allocation.record_change(1000, 1200);
+  EXPECT_EQ(allocation, (Allocation{.hole_bytes = 0, .excess_bytes = 300}));
+  Allocation grown = allocation;
+  grown.record_change(1200, 2000);
+  EXPECT_EQ(grown, (Allocation{.hole_bytes = 500}));
+  allocation.record_change(1200, 1199);
+  EXPECT_EQ(allocation, Allocation());
+}
+
 TEST(AllocationTest, KeepsCompressionRatioThroughOverwriteAndTruncate) {
   Allocation allocation;
   allocation.record_change(0, 1000, 1000, 400);
