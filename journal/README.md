@@ -52,6 +52,9 @@ Some decisions have been [superseded](#superseded-decisions).
 | [user-keys](user-keys.md) | The metadata server looks up groups, and a path from an inode id needs a proof of access | The holder of a per-user key can neither claim a group nor skip a search permission |
 | [key-policies](key-policies.md) | Keys have serial numbers, and the metadata server holds a policy for each | One key is revoked or squashed on a running cluster |
 | [quotas](quotas.md) | Every directory counts its tree, and space grants carry a share of the quota | No scan, no field per file, and no added request while a quota has room |
+| [quota-audit](quota-audit.md) | The metadata server measures changed files on the data servers | A modified client is charged within seconds and gets no further grant; nothing is added to a write or commit |
+| [capacity-model](capacity-model.md) | One lower bound for `df` and `fallocate`, with the worst disk for each replica | `df` showed up to 10% too much on unequal disks; `fallocate -l 1P` fails |
+| [acls](acls.md) | ACLs are part of the attributes, and the mode keeps the mask | The results of ext4 in random calls, with no added request to the metadata server |
 | [trash](trash.md) | Removed names are kept by path, outside the namespace | `rm -r` and a replacing rename can be undone, also by a user without a key |
 
 ## Failures and repair
@@ -160,7 +163,7 @@ Open:
 - [A cold start hung if one etcd member had data from before a restore](bugs/cold-start-with-foreign-member.md)
 - [A count record on a late replica still marks a changed or open file (open)](bugs/count-record-still-marks-file.md)
 - [A deposed metadata server's stopped clock validated expired tickets](bugs/deposed-clock-source.md)
-- [`df` shows half as much again as fits with one mirror and unequal disk counts (open)](bugs/df-with-unequal-disk-counts.md)
+- [`df` shows half as much again as fits with one mirror and unequal disk counts (superseded)](bugs/df-with-unequal-disk-counts.md)
 - [A drain that did not fit its rack filled the rack (open)](bugs/drain-ignores-failure-domains.md)
 - [With one etcd machine dead, a restart of a second member stops the cluster (open)](bugs/etcd-restart-with-dead-member.md)
 - [HDF5 deadlocks if a write fails during its close (open)](bugs/hdf5-close-deadlock.md)
@@ -171,7 +174,7 @@ Open:
 - [Large write calls get `ENOSPC` early on many small disks (open)](bugs/large-writes-on-many-disks.md)
 - [Writes at a memory limit aborted the program](bugs/library-at-memory-limit.md)
 - [Three cases that space grants do not cover (open)](bugs/limits-of-space-grants.md)
-- [A modified client passes a byte quota (open)](bugs/modified-client-passes-quota.md)
+- [A modified client passes a byte quota (superseded)](bugs/modified-client-passes-quota.md)
 - [An ompio read after `umount -f` succeeds without data (open)](bugs/ompio-forced-unmount.md)
 - [A data server without a running peer clock accepts an expired ticket (a stated limit)](bugs/peer-clock-limits.md)
 - [The replacement of a hung disk was not used (open)](bugs/replacement-of-hung-disk-unused.md)
@@ -181,7 +184,7 @@ Open:
 - [A truncate directly after a writer's power loss does not end its loss (open)](bugs/truncate-before-missed-renewal.md)
 - [A write stalls if two data servers have slow links (open)](bugs/two-slow-servers.md)
 - [A rewrite may end before the unannounced writes of a crashed client (open)](bugs/unannounced-growth.md)
-- [The deleting user needs `--to` for another user's tree from before an upgrade (open)](bugs/undelete-of-old-shared-tree.md)
+- [The deleting user needs `--to` for another user's tree from before an upgrade (superseded)](bugs/undelete-of-old-shared-tree.md)
 - [A write-back saves one extent per run of changed bytes (open)](bugs/write-back-omits-unchanged-bytes.md)
 
 Fixed; an entry names any part that remains:

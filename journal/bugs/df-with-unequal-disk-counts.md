@@ -1,4 +1,6 @@
-# `df` shows half as much again as fits with one mirror and unequal disk counts (open)
+# `df` shows half as much again as fits with one mirror and unequal disk counts (superseded)
+
+See [capacity-model.md](../capacity-model.md).
 
 - **Found by** an independent tester, a model. Commit 4a339d2 has it too; b135363 lowers the figure by 3%.
 - **How it shows.** On empty servers with 3, 3, 1 and 2 disks of 64 MiB and `mirrors = 1`, `df` shows 360 MiB, and a file gets `ENOSPC` at 245 MiB.

@@ -1,4 +1,6 @@
-# A modified client passes a byte quota (open)
+# A modified client passes a byte quota (superseded)
+
+See [quota-audit.md](../quota-audit.md).
 
 **Found by** a review of the manual, by a model. A client that speaks the protocol itself commits 64 KiB under a limit of 4 KiB. So does a client of 0.1.0.
 

@@ -1,4 +1,6 @@
-# The deleting user needs `--to` for another user's tree from before an upgrade (open)
+# The deleting user needs `--to` for another user's tree from before an upgrade (superseded)
+
+See [acls.md](../acls.md).
 
 **Found by** an independent tester, a model. Below an [unidentified directory](old-trash-entries-misjudge-directories.md), the top
 directory returned with mode 0700 and another owner. The entries below it failed with `EACCES`. 8280f62 restored the tree.
