@@ -72,10 +72,14 @@ Task<> SizePinner::prepare_release(LayoutRelease release) {
   pin_->state = SizePin::State::kRecalled;
   // The rest of the recall's deadline of one lease is for the commit.
   co_await on_recall_(layout_.get_lease()->get_duration() / 4);
-  if (pin_) std::exchange(pin_, nullptr)->state = SizePin::State::kReleased;
+  if (!pin_) co_return;
+  pin_->state = SizePin::State::kReleased;
+  released_pin_ = std::exchange(pin_, nullptr);
 }
 
 void SizePinner::record_layout_end() {
+  // Its recall may have arrived after the metadata server had revoked the layout.
+  if (released_pin_) released_pin_->state = SizePin::State::kLost;
   if (pin_) std::exchange(pin_, nullptr)->state = SizePin::State::kLost;
 }
 

@@ -29,6 +29,7 @@ class SizePinner {
   Layout& layout_;
   std::function<uint64_t()> get_size_;
   std::shared_ptr<SizePin> pin_;  // Null unless it is held or recalled.
+  std::shared_ptr<SizePin> released_pin_;
   SizePin::RecallHandler on_recall_;
   Semaphore recall_mutex_;   // Held while `on_recall_` runs.
   size_t waiter_count_ = 0;  // Of running pin_size() calls.

@@ -76,8 +76,8 @@ void forget_cached_page(LastPage& page) {
 Task<bool> confirm_pin(PinnedSize pinned_size) {
   const std::shared_ptr<FuseHandle> holder = pinned_size.holder.lock();
   const std::shared_ptr<client::File> file = holder ? holder->file : nullptr;
-  const bool is_synchronized = file && co_await file->sync();
-  co_return is_synchronized&& pinned_size.pin->state != PinState::kLost;
+  if (!file || !co_await file->sync()) co_return false;
+  co_return pinned_size.pin->state != PinState::kLost;
 }
 
 }  // namespace
@@ -129,7 +129,8 @@ void LastPageRead::finish_read(uint64_t byte_count) {
     spdlog::debug("a concurrent call may zero file {} from offset {}", handle_.file_id, *offset);
     inode.page_digests.record_unprotected_tail(*offset);
     // After fallocate() the kernel would keep the zeroed page.
-    std::ignore = request_.get_file_system().inode_barrier.start_invalidation(handle_.file_id);
+    std::ignore = request_.get_file_system().inode_barrier.start_invalidation(
+        handle_.file_id, /*may_have_stores=*/true);
   } else {
     raise_size_for_page_read(request_, handle_, range);
   }

@@ -136,7 +136,8 @@ Status invalidate_pages(const Request& request, const FuseHandle& handle) {
   // description can have one, which is then the caller's.
   std::future<PrivateCallResult> invalidation;
   if (!is_call_on_leased_file(request.get_thread_id())) {
-    invalidation = file_system.inode_barrier.start_invalidation(handle.file_id);
+    invalidation = file_system.inode_barrier.start_invalidation(handle.file_id,
+                                                                handle.inode->may_allow_stores());
   }
   while (invalidation.valid() && !file_system.inode_barrier.is_call_blocked(start_time)) {
     if (invalidation.wait_for(kInvalidationPollInterval) == std::future_status::ready) {

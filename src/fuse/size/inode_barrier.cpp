@@ -33,17 +33,21 @@ int refresh_cached_size(const char* path, PrivateCallResult& result) {
   return code != 0 ? code : query_cached_size(path, result);
 }
 
+int open_and_close(const char* path, PrivateCallResult& /*result*/) {
+  const int descriptor = open(path, O_RDONLY | O_CLOEXEC);
+  return descriptor < 0 ? descriptor : close(descriptor);
+}
+
 // The second open() alone would write back one page at a time, each with its own commit.
-int write_back_and_reopen(const char* path, PrivateCallResult& /*result*/) {
-  int descriptor = open(path, O_RDONLY | O_CLOEXEC | InodeBarrier::kKeepCacheFlag);
+int write_back_and_reopen(const char* path, PrivateCallResult& result) {
+  const int descriptor = open(path, O_RDONLY | O_CLOEXEC | InodeBarrier::kKeepCacheFlag);
   if (descriptor < 0) return descriptor;
   // Unlike fsync(), it takes no inode lock. The mount reports a failed write-back by itself.
   std::ignore = sync_file_range(
       descriptor, 0, 0,
       SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
   close(descriptor);
-  descriptor = open(path, O_RDONLY | O_CLOEXEC);
-  return descriptor < 0 ? descriptor : close(descriptor);
+  return open_and_close(path, result);
 }
 
 }  // namespace
@@ -70,8 +74,10 @@ std::future<PrivateCallResult> InodeBarrier::start_descriptor_probe(pid_t thread
   return start_call(fmt::format("/proc/{}/fd/{}", thread_id, descriptor), refresh_cached_size);
 }
 
-std::future<PrivateCallResult> InodeBarrier::start_invalidation(FileId file_id) const {
-  return start_call(std::to_string(file_id), write_back_and_reopen);
+std::future<PrivateCallResult> InodeBarrier::start_invalidation(FileId file_id,
+                                                                bool may_have_stores) const {
+  return start_call(std::to_string(file_id),
+                    may_have_stores ? write_back_and_reopen : open_and_close);
 }
 
 void InodeBarrier::cache_private_directory() const {

@@ -58,7 +58,8 @@ class InodeBarrier {
   // A probe through a descriptor of another thread, which needs no name.
   [[nodiscard]] std::future<PrivateCallResult> start_descriptor_probe(pid_t thread_id,
                                                                       int descriptor) const;
-  [[nodiscard]] std::future<PrivateCallResult> start_invalidation(FileId file_id) const;
+  [[nodiscard]] std::future<PrivateCallResult> start_invalidation(FileId file_id,
+                                                                  bool may_have_stores) const;
   // Makes the kernel cache the private directory, whose lookup needs the lock of the root. It has
   // no further effect until forget_private_directory().
   void cache_private_directory() const;
