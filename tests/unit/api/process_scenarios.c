@@ -281,6 +281,66 @@ static void read_concurrently_under_memory_limit(void) {
   for (int index = 0; index < kReaderCount; ++index) pthread_join(threads[index], NULL);
 }
 
+enum { kMaxTransferSize = 16 << 20, kPieceSize = 1000, kMaxPieceCount = 4096, kWorkerCount = 4 };
+
+struct TransferWorker {
+  leasefs_file* handle;
+  uint64_t offset;
+  unsigned seed;
+  char source[kMaxTransferSize];
+  char destination[kMaxTransferSize];
+  leasefs_write_piece pieces[kMaxPieceCount];
+};
+static pthread_barrier_t worker_barrier;
+
+/* Alternates between contiguous and strided writes of random sizes, and reads each one back. */
+static void* transfer_random_sizes(void* argument) {
+  struct TransferWorker* worker = argument;
+  pthread_barrier_wait(&worker_barrier); /* The main thread sets RLIMIT_AS between these calls. */
+  pthread_barrier_wait(&worker_barrier);
+  for (int round = 0; round < 24; ++round) {
+    const bool is_strided = round % 2 != 0;
+    const int shift = rand_r(&worker->seed) % 12;
+    const size_t size = is_strided ? kPieceSize : kMaxTransferSize >> shift;
+    const size_t count = is_strided ? kMaxPieceCount >> shift : 1;
+    for (size_t index = 0; index < count; ++index) {
+      worker->pieces[index] = (leasefs_write_piece){worker->offset + index * 16 * size,
+                                                    worker->source + round, size - round};
+    }
+    int64_t result = leasefs_pwritev(worker->handle, worker->pieces, count);
+    if (result == -ENOMEM) continue;
+    check_result(result, "pwritev");
+    result = leasefs_pread(worker->handle, worker->destination, size - round, worker->offset);
+    if (result == -ENOMEM) continue;
+    check_result(result, "pread");
+    if (memcmp(worker->destination, worker->source + round, size - round) != 0) _exit(1);
+  }
+  check_result(leasefs_close(worker->handle), "close");
+  return NULL;
+}
+
+static void transfer_concurrently_near_memory_limit(void) {
+  static struct TransferWorker workers[kWorkerCount];
+  pthread_t threads[kWorkerCount];
+  check_setup(pthread_barrier_init(&worker_barrier, NULL, kWorkerCount + 1) == 0, "barrier");
+  for (unsigned index = 0; index < kWorkerCount; ++index) {
+    struct TransferWorker* worker = &workers[index];
+    open_file();
+    worker->handle = file;
+    worker->offset = (uint64_t)index << 30;
+    worker->seed = index;
+    for (size_t offset = 0; offset < kMaxTransferSize; ++offset) {
+      worker->source[offset] = (char)(rand_r(&worker->seed) % 16);
+    }
+    check_setup(pthread_create(&threads[index], NULL, transfer_random_sizes, worker) == 0,
+                "pthread_create");
+  }
+  pthread_barrier_wait(&worker_barrier);
+  if (has_trigger) limit_address_space(strtoull(extra_path, NULL, 10) << 20);
+  pthread_barrier_wait(&worker_barrier);
+  for (int index = 0; index < kWorkerCount; ++index) pthread_join(threads[index], NULL);
+}
+
 static void close_with_exhausted_heap(void) {
   static void* volatile allocation;
   open_file();
@@ -332,21 +392,23 @@ int main(int argument_count, char** arguments) {
   static const struct {
     const char* name;
     void (*run)(void);
-  } kScenarios[] = {{"fail_call_at_exit", fail_call_at_exit},
-                    {"read_at_exit", read_at_exit},
-                    {"write_at_thread_limit", write_at_thread_limit},
-                    {"save_records_at_thread_exit", save_records_at_thread_exit},
-                    {"preserve_errno", preserve_errno},
-                    {"transfer_near_memory_limit", transfer_near_memory_limit},
-                    {"read_concurrently_under_memory_limit", read_concurrently_under_memory_limit},
-                    {"close_with_exhausted_heap", close_with_exhausted_heap},
-                    {"compress_at_thread_limit", compress_at_thread_limit},
-                    {"write_from_mapping", write_from_mapping},
-                    {"append_from_mapping", append_from_mapping},
-                    {"read_into_mapping", read_into_mapping},
-                    {"save_records_at_exit", save_records_at_exit},
-                    {"write_at_memory_limit", write_at_memory_limit},
-                    {"fork_during_log_message", fork_during_log_message}};
+  } kScenarios[] = {
+      {"fail_call_at_exit", fail_call_at_exit},
+      {"read_at_exit", read_at_exit},
+      {"write_at_thread_limit", write_at_thread_limit},
+      {"save_records_at_thread_exit", save_records_at_thread_exit},
+      {"preserve_errno", preserve_errno},
+      {"transfer_near_memory_limit", transfer_near_memory_limit},
+      {"read_concurrently_under_memory_limit", read_concurrently_under_memory_limit},
+      {"transfer_concurrently_near_memory_limit", transfer_concurrently_near_memory_limit},
+      {"close_with_exhausted_heap", close_with_exhausted_heap},
+      {"compress_at_thread_limit", compress_at_thread_limit},
+      {"write_from_mapping", write_from_mapping},
+      {"append_from_mapping", append_from_mapping},
+      {"read_into_mapping", read_into_mapping},
+      {"save_records_at_exit", save_records_at_exit},
+      {"write_at_memory_limit", write_at_memory_limit},
+      {"fork_during_log_message", fork_during_log_message}};
   check_setup(argument_count >= 5, "arguments");
   check_setup(setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0}) == 0, "setrlimit");
   has_trigger = strcmp(arguments[2], "trigger") == 0;
