@@ -18,7 +18,8 @@ Linux skips an ACL whose mask is empty, so a named user then gets the rights of 
 
 The kernel drops its cached ACL with each GETATTR (`fuse_perm_getattr`), and asks for it again unless the caller owns the inode. That GETXATTR lies between the
 GETATTR and the LOOKUP of one path component. The mount answers it from the thread's last GETATTR, and keeps the prefetched path. So `stat` of a path with three
-foreign directories still takes one request to the metadata server, and one more FUSE request per component.
+foreign directories still takes one request to the metadata server, and one more FUSE request per component. On a loaded machine, the medians of three alternating
+runs were 0.78 to 0.86 ms for four foreign directories and 0.66 to 0.85 ms for own ones.
 
 The server applies the umask (`FUSE_CAP_DONT_MASK`), because only it knows at that instant whether the directory has a default ACL.
 

@@ -31,11 +31,14 @@ Before, 3 of 24 seeds showed too much; with the worst disk, one. The data server
 presumed the best distribution. Seed 10 is the price: there the data server's choice was the best one.
 
 A first margin counted only the other stripes of a call, and was 0 for the default stripe unit. Twelve disks of 24 MiB per server then refused the last round of stripes,
-because a grant needs the call and its reserve on the fullest disk. The bound is tested, not proven.
+because a grant needs the call and its reserve on the fullest disk. The bound is tested, not proven: on 24 further seeds, which had no part in these choices, `df` showed
+31 to 99% of what fitted, and never more.
 
 ## A write waited for ever
 
-A move for space that was planned and dropped again at each request kept a mount waiting, since mounts have no timeout. A write now waits 20 s for a move that copies nothing, and then gets `ENOSPC`.
+If only some replicas of a full server had a target, `Repair::reject_server` started their moves and dropped them again, 18 epochs per second. It compared the
+server's rejection with a time from just before that, and so took it for an older, longer one; the simulator's clock does not advance within a call. A mount has no timeout, so the write never ended.
+Besides that fix, a write now waits at most 20 s for a move that copies nothing, and then gets `ENOSPC`.
 
 ## Known issues and tests
 

@@ -5,7 +5,6 @@
 #include <linux/posix_acl_xattr.h>
 
 #include <bit>
-#include <cstring>
 
 namespace leasefs {
 namespace {
@@ -21,7 +20,7 @@ void append_struct(std::string& bytes, const T& value) {
 template <typename T>
 T consume_struct(std::string_view& bytes) {
   T value{};
-  std::memcpy(&value, bytes.data(), sizeof(value));
+  bytes.copy(reinterpret_cast<char*>(&value), sizeof(value));
   bytes.remove_prefix(sizeof(value));
   return value;
 }

@@ -26,6 +26,8 @@ def test_available_space_with_one_mirror_fits(
     for node, disk_count in zip(cluster.list_nodes("ds"), disk_counts):
         mount_disks(cluster, node, [64] * disk_count)
     check_available_space(cluster, min_fraction=0.4)
+    # A move that is started and dropped at each request for space takes hundreds of epochs.
+    assert cluster.run_json_command("layout", "/file")["epoch"] < 50
 
 
 # With the best disk for each replica in place of the worst, the first three show too much.

@@ -99,7 +99,6 @@ Status Repair::reject_server(const Layout& layout, const pb::LayoutError::Reques
   const ServerId server_id = request.server_id();
   const bool is_full = request.is_full();
   const File& file = term_.state.files.at(layout.file_id);
-  const LocalTime now = term_.runtime.get_time();
   const RegisteredServer& server = servers_.get_server(server_id);
   FailureDetector& detector = servers_.get_failure_detector();
   if (!is_full) {
@@ -117,6 +116,8 @@ Status Repair::reject_server(const Layout& layout, const pb::LayoutError::Reques
   // A server that is merely avoided, as slow or recently unreachable, may have room.
   detector.forget_slow_disks();
   if (PlacementHints* hints = find_value(hints_, file.id)) {
+    // An earlier time would also end the rejection above, and with it the moves that have started.
+    const LocalTime now = term_.runtime.get_time();
     std::erase_if(hints->rejected_until,
                   [&](const auto& entry) { return entry.second > now + kFullDuration; });
   }

@@ -4,6 +4,8 @@
 // a byte limit have no state here. Only the charges are journaled. See journal/quota-audit.md.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 
 #include "metadata/layout/conflict_queue.h"
