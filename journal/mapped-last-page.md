@@ -57,12 +57,31 @@ Deleted: `LocalEnd`, the recorder of extensions, the query of the size before a 
 | Probes until the size is raised | During an extending direct write, every probe of Linux 7.3 waited for the locked page, and so did the write. The read hung. I found no source of that version's `inode.c`. | The probes end after 1 s. Bytes that a running write covers need none. |
 | `fallocate` paused the handle's writes | It waited behind the recall, whose write-back waited for the pause: 2.5 s and `EIO` in all three concurrent random runs. | A growth pauses nothing. |
 | A resize through any handle | It recalls the mount's own pin, and the kernel writes nothing back during a truncate. Found by reading. | The handle with the pin resizes, with the caller's credentials. |
+| A released pin counted as having been in effect | In the simulator, a recall arrived after its layout had been revoked. | The end of the layout also marks the last released pin as lost. |
 | The read's own probes counted as threads that may zero the page | `EIO` beside a local appender, with no other machine. | They are exempt. |
 
 ## The unlock
 
 An invalidation writes dirty pages back one at a time, each with a commit. The daemon now calls `sync_file_range` first, which sends runs of up to 256 pages in parallel and
 takes no inode lock. A write-back compares each page by itself, so a conflict loses no neighbor. The invalidations of an `open`, `mmap` or `stat` still write single pages.
+
+## Results
+
+Three alternating pairs on one machine, with 8 mounts and 4 data servers. The load average was 176 to 279 on 32 cores, so only large ratios mean anything. Seconds:
+
+| | Commit 071fcf7 | With the pin |
+| --- | --- | --- |
+| Unlock after stores into 650 pages | 21.1, 13.4, 9.5 | 0.37, 0.16, 0.09 |
+| 8 machines load from the last page at once, with `O_RDWR`; the slowest | 0.034, 0.017, 0.011 | 0.55, 0.35, 0.17 |
+| Fill 128 MiB through a mapping, and `msync` | 13.9, 14.8, 5.5 | 14.6, 8.2, 3.2 |
+| The same with `write` and `fsync` | 1.0, 0.71, 0.44 | 0.81, 0.54, 0.25 |
+
+The second row is the price: those machines take turns, each with a fence. It was not measured with more of them. Filling an array still takes over ten times as long as writing it; nothing here aims at that,
+and it was not profiled.
+
+`test_random_mapped_calls.py` makes random calls from three mounts, in turn and at once, and compares each result and the final content with a local file. Without concurrent `stat` calls it permits no error.
+Against 071fcf7, 8 of the 9 cases that finished, of it and of the test below another machine's write, failed. `size_pin_test.cpp` runs the pin in the simulator, with a failover and a partition; the random
+simulation has no pins.
 
 ## Known issues
 
