@@ -11,7 +11,6 @@ class InspectedPath {
   static Result<InspectedPath> resolve(ClusterConnection& cluster, const std::string& argument,
                                        FinalSymlink final_symlink);
 
-  // Without a key, its text is a local path, and so is that of each entry of walk_tree().
   [[nodiscard]] const admin::ClusterPath& get_path() const { return path_; }
   // Shows no loss state that a rewrite has ended.
   [[nodiscard]] Result<pb::Attributes> fetch_attributes() const;
@@ -23,11 +22,12 @@ class InspectedPath {
   Status accept_loss(const admin::ClusterPath& entry) const;
 
  private:
-  InspectedPath(ClusterConnection* cluster, admin::ClusterPath path)
-      : cluster_(cluster), path_(std::move(path)) {}
+  InspectedPath(ClusterConnection* cluster, admin::ClusterPath path, std::string local_path = {})
+      : cluster_(cluster), path_(std::move(path)), local_path_(std::move(local_path)) {}
 
   ClusterConnection* cluster_;  // Null without a key.
   admin::ClusterPath path_;
+  std::string local_path_;  // Only without a key: the same entry on the mount.
 };
 
 }  // namespace leasefs::cli

@@ -3,8 +3,10 @@
 // With STOPS_AT_HDF5_CLOSE it does so at the start of H5Fclose instead.
 #include <dlfcn.h>
 #include <mpi.h>
+#include <sched.h>
 #include <signal.h>
 #include <stdint.h>
+#include <stdio.h>
 #include <stdlib.h>
 
 enum { kMinFieldBytes = 64 * 1024 };  // Above the size of any header.
@@ -13,6 +15,24 @@ static int read_variable(const char* name) {
   const char* text = getenv(name);
   if (text == NULL) abort();
   return (int)strtol(text, NULL, 10);
+}
+
+static char read_process_state(int process_id) {
+  char path[32];
+  char state = 0;
+  (void)snprintf(path, sizeof(path), "/proc/%d/stat", process_id);
+  FILE* file = fopen(path, "r");
+  if (file == NULL || fscanf(file, "%*s %*s %c", &state) != 1) abort();
+  (void)fclose(file);
+  return state;
+}
+
+// Until one of its threads has run to take a SIGSTOP, the others can still commit the file.
+static void signal_mount(void) {
+  const int process_id = read_variable("STOPPED_MOUNT_PID");
+  const int signal_number = read_variable("STOPPING_SIGNAL");
+  kill(process_id, signal_number);
+  while (signal_number == SIGSTOP && read_process_state(process_id) != 'T') sched_yield();
 }
 
 // Returns `result`.
@@ -26,7 +46,7 @@ static int stop_mount_after_field(int result, int count, MPI_Datatype type) {
   if (rank != read_variable("STOPPING_RANK") || written_bytes >= kMinFieldBytes) return result;
   written_bytes += (long)count * type_size;
   if (written_bytes >= kMinFieldBytes) {
-    kill(read_variable("STOPPED_MOUNT_PID"), read_variable("STOPPING_SIGNAL"));
+    signal_mount();
   }
   return result;
 }
@@ -48,7 +68,7 @@ int H5Fclose(int64_t file) {
   int rank = 0;
   PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
   if (getenv("STOPS_AT_HDF5_CLOSE") != NULL && rank == read_variable("STOPPING_RANK")) {
-    kill(read_variable("STOPPED_MOUNT_PID"), read_variable("STOPPING_SIGNAL"));
+    signal_mount();
   }
   int (*close_file)(int64_t) = NULL;
   *(void**)&close_file = dlsym(RTLD_NEXT, "H5Fclose");

@@ -56,7 +56,7 @@ def test_owner_sees_and_accepts_losses(cluster: Cluster, user: KeylessUser) -> N
     assert user.run_json_command("accept-loss", "link")["was_incomplete"]
     result = user.run_command("accept-loss", "-r", "run")
     assert result.returncode != 0 and "run/foreign" in result.stderr
-    assert json.loads(result.stdout)["accepted_paths"] == ["run/step/second", "run/step/third"]
+    assert json.loads(result.stdout)["accepted_paths"] == ["/run/step/second", "/run/step/third"]
     assert cluster.run_json_command("accept-loss", "-r", "/")["accepted_paths"] == ["/run/foreign"]
     assert [(user.root / name).read_bytes() for name in owner_ids] == [b"saved"] * 4
     os.rename(user.root / "run", user.root / "finished")
@@ -69,8 +69,6 @@ def test_du_equals_that_with_a_key_and_enters_no_private_directory(
         (user.root / "tree/inner" / f"{'n' * 250}{index}").write_bytes(bytes(index % 3))
     (user.root / "tree/file").write_bytes(bytes(1000))
     expected = cluster.run_json_command("du", "/tree")
-    for row in expected["directories"]:
-        row["path"] = row["path"].lstrip("/")
     assert user.run_json_command("du", "tree") == expected and expected["file_count"] == 451
 
     (user.root / "tree/inner").chmod(0o700)
@@ -87,4 +85,4 @@ def test_layout_equals_that_with_a_key(cluster: Cluster, user: KeylessUser) -> N
         layout, expected = (user.run_json_command("layout", "file"),
                             cluster.run_json_command("layout", "/file"))
     expected["holders"].sort(key=lambda holder: holder["layout_id"])
-    assert layout == {**expected, "path": "file"} and len(layout["holders"]) == 2000
+    assert layout == expected and len(layout["holders"]) == 2000

@@ -23,7 +23,7 @@ def make_column(index):
     return [(12 * row + 4 * index, b"part") for row in range(300)]
 
 
-def test_writes_that_are_repeated_since_the_last_sync_allow_the_rename(cluster):
+def test_writes_that_are_repeated_since_the_last_sync_need_a_full_rewrite(cluster):
     client = cluster.start_client()
     client.write_file("/state", b"old")
     with client.open_file("/state.tmp", "w") as file:
@@ -37,6 +37,10 @@ def test_writes_that_are_repeated_since_the_last_sync_allow_the_rename(cluster):
         file.close()
     with client.open_file("/state.tmp", "w") as file:
         file.write_pieces(make_column(1) + make_column(2))
+    with pytest.raises(ClientError):
+        client.rename_file("/state.tmp", "/state")
+    with client.open_file("/state.tmp", "w") as file:
+        file.write_pieces(make_column(0))
     client.rename_file("/state.tmp", "/state")
 
 
@@ -52,7 +56,7 @@ def test_one_unrepeated_byte_of_a_column_keeps_the_rename_refused(cluster, row):
     offset, content = pieces[row]
     pieces[row] = (offset, content[:3])
     with client.open_file("/state.tmp", "w") as file:
-        file.write_pieces(make_column(1) + pieces)
+        file.write_pieces(make_column(0) + make_column(1) + pieces)
     with pytest.raises(ClientError):
         client.rename_file("/state.tmp", "/state")
     with client.open_file("/state.tmp", "w") as file:

@@ -434,6 +434,7 @@ TEST_F(IncompleteFileScenario, RequireCompleteRefusesReadOnlyOpensAndEveryRename
 TEST_F(IncompleteFileScenario, ExactlyTheLostOverwritesAreUnreadableOnEveryReplica) {
   commit_writes({{0, std::string(8000, 'o')}});
   std::vector<RecordedFile::Write> lost;
+  lost.reserve(1000);
   for (uint64_t index = 0; index < 1000; ++index) lost.push_back({index * 617 % 1000 * 8, "LOST"});
   lose_writes(lost);
   // Each replica is then a copy, or has been loaded from its log.

@@ -75,6 +75,7 @@ TEST(LostExtentsTest, AByteIsLostIfItIsAHoleOrALostWriteOutranksIt) {
 
 TEST(LostExtentsTest, ExtentsBeyondTheLimitBecomeTheirHull) {
   std::vector<LostWrite> writes;
+  writes.reserve(LostExtents::kMaxExtentCount);
   for (uint64_t index = 0; index < LostExtents::kMaxExtentCount; ++index) {
     writes.push_back({{10 + 2 * index, 11 + 2 * index}, 5});
   }
