@@ -32,7 +32,8 @@ With 4 ranks of 16 MiB, the collective writes of `ompio` in both versions hung f
 ## Wrong guesses
 
 - Lost stores into a mapping first hid their whole page, whatever its stamp. That hid the bytes of the next lock holder, and those of the machine that had won a conflict. Stores that lose a conflict now hide only bytes from before the descriptor's open.
-- The checkers of the simulator and of recorded histories allowed a short read only at a lost write. Nine seeds failed on reads that stopped at a hole.
+- The checkers of the simulator and of recorded histories allowed a short read only at a lost write. In one full run, 21 seeds failed on such reads.
+- An evicted library client reported nothing, since its file already may be incomplete. A rewrite that ended one byte before its lost writes then counted as full. It now reports their end.
 
 ## What became weaker
 
@@ -70,8 +71,8 @@ With 4 ranks of 16 MiB, the collective writes of `ompio` in both versions hung f
 | `test_copy_hole_detection.py`; the failing copies in `test_copy_programs.py` and `test_open_loss_limits.py` | Deleted; `test_loss_states.py` has them below `require_complete` |
 | `test_mpi_hidden_saved_bytes.py`, `test_refused_posix_write_of_a_{rank,library}_has_no_effect`, `test_failed_posix_read_of_a_rank_raises_no_signal` | Deleted: a rank's own calls count like those of `ompio` |
 | The other `test_mpi_*.py` on ignored errors | Same faults. They expect the state for any code in a rank, and a truncate in place of a repetition. A write after a lost lock marks the file, where it raised `SIGBUS`. |
-| `test_library_losses.py`, `test_loss_report_accuracy.py`, `test_rewrite_recognition.py`, `test_allocated_bytes.py`, `test_failover.py` | Same faults; they rewrite the whole file. Two lose a positional write in place of an append, which sets no state after a crash. |
-| `test_lost_range_precision.py`, `test_lost_checkpoints.py`, `test_mount_consistency.py`, `test_writers_without_segments.py`, `incomplete_file_test.cpp` | Holes give `EIO`, and only a truncate to 0 cancels a late report. |
-| `test_unchecked_writes.py` | Higher directories can be renamed. |
+| `test_library_losses.py`, `test_library_recovery.py`, `test_loss_report_accuracy.py`, `test_rewrite_recognition.py`, `test_allocated_bytes.py`, `test_failover.py` | Same faults; they rewrite the whole file. Two lose a positional write in place of an append, which sets no state after a crash. |
+| `test_lost_range_precision.py`, `test_lost_checkpoints.py`, `test_mount_consistency.py`, `test_writers_without_segments.py`, `incomplete_file_test.cpp` | Holes give `EIO`, as does the end of the file before a refused write, and only a truncate to 0 cancels a late report. |
+| `test_unchecked_writes.py` | Higher directories can be renamed. Its injector waits until the mount has stopped: once, under load, the job had saved its file first. |
 | `test_mount_shutdown.py`, `test_open_waits_and_races.py`, `test_rename_with_idle_handle.py` | They expect `may_be_incomplete` without a clean close. The variant of an exited program with `umount -f` is gone, because its RELEASE races with the abort. |
 | The checkers in `tests/history` and `tests/simulation` | A read may stop at a hole or within the hull. A state is false only if the file has lost nothing. The older bytes of a reported loss are now a violation. |

@@ -41,7 +41,10 @@ def test_store_from_before_a_lost_lease_does_not_replace_a_commit(cluster):
     with open_descriptor(other_path) as writer:
         os.write(writer, b"NEW")
     expect_lost_stores(descriptor, mapping)
-    assert other_path.read_bytes() == b"NEW"
+    with open_descriptor(other_path, os.O_RDONLY) as reader:
+        assert os.read(reader, 100) == b"NEW"
+        with expect_error(errno.EIO):  # The refused write reaches past the end.
+            os.read(reader, 100)
 
 
 @needs_shared_mappings

@@ -67,6 +67,9 @@ class Handle : public std::enable_shared_from_this<Handle> {
   [[nodiscard]] const std::shared_ptr<SharedFile>& get_file() const { return file_; }
   [[nodiscard]] bool is_writable() const { return is_writable_; }
   // True if the handle's File is to report at its close that the ended layout has lost nothing.
+  // As the metadata server's Layout::is_append: the end of such a layout sets no loss state.
+  [[nodiscard]] bool is_append() const { return is_append_; }
+  void set_append(bool is_append) { is_append_ = is_append; }
   [[nodiscard]] bool is_report_deferred() const { return is_report_deferred_; }
   void defer_report() { is_report_deferred_ = true; }
   [[nodiscard]] LocalTime get_open_time() const { return open_time_; }
@@ -103,6 +106,7 @@ class Handle : public std::enable_shared_from_this<Handle> {
   std::shared_ptr<SharedFile> file_;
   MemoryBudgets& budgets_;
   bool is_writable_;
+  bool is_append_ = false;
   bool is_report_deferred_ = false;
   bool was_view_outdated_ = false;  // At the last read without a view lease.
   std::function<void(Handle&)> on_retired_;

@@ -441,6 +441,7 @@ class OpenFile final : public File {
       return handle.get_layout().call<pb::LayoutGet>(std::move(request));
     }));
     reopen_request_.clear_append();
+    handle_->set_append(false);
     co_return Status();
   }
 

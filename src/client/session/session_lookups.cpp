@@ -42,6 +42,7 @@ Task<Result<OpenResult>> SessionState::open_handle(pb::Open::Request request, Op
   CO_ASSIGN_OR_RETURN(auto handle,
                       create_handle(attempt, reply->attributes().file_id(),
                                     has_ended ? nullptr : &*reply, request.write(), options));
+  handle->set_append(request.append());
   co_return OpenResult{std::move(handle), std::move(*reply->mutable_attributes())};
 }
 

@@ -156,7 +156,16 @@ void SessionState::retire_handle(Handle& handle) {
       loss_reporter_.report_no_loss(layout);
     }
   }
-  if (Layout::is_revocation(cause)) return;
+  if (Layout::is_revocation(cause)) {
+    // The metadata server has set may_be_incomplete, but does not know how far a rewrite must
+    // reach.
+    if (has_lost_writes && !options_.marks_lost_writes && !handle.is_append()) {
+      loss_reporter_.report_unwritten_ranges(
+          layout, RangeSet({handle.get_writer().get_uncommitted_range()}),
+          LossEffect::kMayBeIncomplete);
+    }
+    return;
+  }
   if (has_lost_writes) {
     spdlog::warn("aborting uncommitted writes to file {}: {}", layout.get_file_id(), cause.message);
     if (!options_.marks_lost_writes) {
