@@ -19,7 +19,8 @@ while no caller waited. Errors that a server has decided are unchanged: lost dat
 `WaitLog` names the server and the latest reason after 5 s, and then every 10 s.
 
 **Wrong guess.** Every wait that is no outage seemed to have its own error. But a commit whose mirror could not be copied from a full source had relied on the timeout, and now waited for good
-(seed 297 of the simulator). It counts as a lack of space, like one with a full target.
+(seed 297 of the simulator). It counts as a lack of space, like one with a full target. A commit to a stripe that all mirrors had lost waited for good too. The metadata server
+now tells that state, in which all servers are up and no replica is in sync or advances, and the client gives `EIO` once it has lasted for `operation_timeout`.
 
 **Costs.** A read of data whose servers are all gone waits until they return, even if with empty disks. A process that exits with status 0 waits for its commits, and the kernel
 discards its signals meanwhile. Waits for the kernel's inode lock and for a write-back, which no signal ends, last as long as the outage.

@@ -96,6 +96,26 @@ def test_read_of_data_that_every_mirror_has_lost_fails(cluster: Cluster) -> None
         assert read_result(reader) == "EIO"
 
 
+@pytest.mark.parametrize("size", [0, 1 << 20], ids=["truncate", "overwrite"])
+def test_commit_to_a_stripe_that_every_mirror_has_lost_fails(cluster: Cluster, size: int) -> None:
+    path = start_mount(cluster).path / "file"
+    path.write_bytes(os.urandom(1 << 20))
+    with kill_nodes(cluster, cluster.list_nodes("ds")):
+        for node in cluster.list_nodes("ds"):
+            cluster.wipe_disk(node)
+    with start_interpreter(path) as writer:
+        send_line(writer, f"os.ftruncate(descriptor, {size}); os.write(descriptor, b'new'); "
+                          "os.fsync(descriptor)")
+        try:
+            wait_until(lambda: has_result(writer), "the commit ends", timeout=60)
+            assert read_result(writer) == "EIO"
+        finally:
+            writer.kill()
+    path.unlink()
+    path.write_bytes(b"new")
+    assert path.read_bytes() == b"new"
+
+
 @pytest.mark.parametrize("prefix", ["ds", "mds"])
 def test_terminated_daemon_exits_during_an_outage(cluster: Cluster, prefix: str) -> None:
     mount = start_mount(cluster)

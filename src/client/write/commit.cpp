@@ -8,6 +8,9 @@ namespace {
 
 constexpr Duration kPlacementPollInterval = 50ms;
 constexpr Duration kSpaceRetryDelay = 200ms;
+// The metadata server refuses a commit to a lost stripe every 2 s. A longer call has seen progress,
+// or an outage.
+constexpr Duration kMaxLossRefusalDuration = 5s;
 
 struct StripeReplica {
   uint32_t stripe;
@@ -119,6 +122,7 @@ Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool c
   Backoff backoff = layout.create_backoff();
   Backoff confirm_backoff = layout.create_backoff();
   std::optional<LocalTime> space_wait_start_time;
+  Backoff loss_backoff = layout.create_backoff();
   // The calls have their own timeouts, which progress extends, so only the delays count here.
   for (Duration total_delay = 0s;
        total_delay < layout.get_operation_timeout() || layout.waits_through_outages();) {
@@ -130,8 +134,20 @@ Task<Status> commit_transaction(Layout& layout, Transaction& transaction, bool c
     }
     confirm_backoff = layout.create_backoff();
     const uint64_t epoch = layout.get_epoch();
+    const LocalTime call_time = layout.get_runtime().get_time();
     auto result =
         co_await layout.call<pb::LayoutCommit>(build_request(transaction, proof, epoch, close));
+    const bool may_be_lost = has_error(result, ErrorCode::kCorrupt);
+    if (!may_be_lost || layout.get_runtime().get_time() - call_time > kMaxLossRefusalDuration) {
+      loss_backoff = layout.create_backoff();
+    }
+    // This is no outage, so the timeout also applies to a mount.
+    if (may_be_lost && !loss_backoff.has_timed_out()) {
+      layout.get_lease()->get_wait_log().record_wait(loss_backoff.get_elapsed_time(), "a repair",
+                                                     result.error().message);
+      co_await sleep_for(layout.get_runtime(), loss_backoff.get_next_delay());
+      continue;
+    }
     // The space may still be freed. A commit that no call awaits keeps waiting.
     if (has_error(result, ErrorCode::kNoSpace) &&
         (layout.get_fault_reporter().extend_space_wait() || may_wait_for_space())) {

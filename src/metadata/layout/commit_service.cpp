@@ -6,6 +6,7 @@
 
 #include "metadata/namespace/inode_records.h"
 #include "metadata/quota/quota_grants.h"
+#include "metadata/servers/lost_stripe.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -154,6 +155,11 @@ Status CommitService::check_redundancy(const File& file,
     refusal.value().is_progressing = is_repair_progressing(stripe);
     if (!refusal.value().is_progressing && is_repair_blocked_by_space(stripe)) {
       refusal.value().code = ErrorCode::kNoSpace;
+    } else if (!refusal.value().is_progressing && may_be_lost(servers_, stripe)) {
+      return make_error(ErrorCode::kCorrupt,
+                        "no replica of stripe {} of file {} has its committed data ({}); remove "
+                        "the file, and write it again",
+                        index, file.id, describe_replicas(stripe));
     }
     return refusal;
   }

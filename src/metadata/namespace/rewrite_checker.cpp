@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/task_group.h"
+#include "metadata/servers/lost_stripe.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -141,7 +142,7 @@ Task<Status> RewriteChecker::check_stripe(pb::CheckRewrite::Request request, uin
     co_return make_missing_rewrite_error(request.file_id(), stripe);
   }
   co_return make_error(
-      ErrorCode::kRetryLater,
+      may_be_lost(servers_, placement) ? ErrorCode::kCorrupt : ErrorCode::kRetryLater,
       "file {} has lost writes, and no replica of its stripe {} can tell whether it "
       "has been rewritten",
       request.file_id(), stripe);
