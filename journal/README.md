@@ -69,6 +69,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [ten-million-files](ten-million-files.md) | A quarter of etcd's quota; paced listings; batches in `fsck` | 10 million files in 8.4 GB; `fsck` is about ten times as fast |
 | [capacity-weights](capacity-weights.md) | Equal shares until they would strand space | `df` is true with one large server |
 | [degraded-servers](degraded-servers.md) | Clients' reports count only with other evidence | No false alarm, from 628; a slow disk costs 2 s in place of 15 |
+| [outages-and-racks](outages-and-racks.md) | A failure domain counts as one failure; nothing moves until the servers have returned from an outage | An outage costs no epoch, and a rack one |
 | [client-failure-handling](client-failure-handling.md) | A new lease object after an expiry; no sticky error flag | A commit whose reply was lost is never reported as failed |
 | [returning-servers](returning-servers.md) | A restarted mirror is reinstated beside its replacement; errors say whether a repair is advancing | No timeout drops a commit that waits for an advancing copy |
 
@@ -182,7 +183,7 @@ Open:
 - [A node acts on a stopped clock until its next message (fixed, with limits)](bugs/stopped-clocks.md)
 - [syncfs commits nothing (open)](bugs/syncfs.md)
 - [A truncate directly after a writer's power loss does not end its loss (open)](bugs/truncate-before-missed-renewal.md)
-- [A write stalls if two data servers have slow links (open)](bugs/two-slow-servers.md)
+- [A write stalls if two data servers have slow links](bugs/two-slow-servers.md)
 - [A rewrite may end before the unannounced writes of a crashed client (open)](bugs/unannounced-growth.md)
 - [The deleting user needs `--to` for another user's tree from before an upgrade (superseded)](bugs/undelete-of-old-shared-tree.md)
 - [A write-back saves one extent per run of changed bytes (open)](bugs/write-back-omits-unchanged-bytes.md)

@@ -12,6 +12,7 @@ import concurrent.futures
 import contextlib
 import json
 import sys
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -135,13 +136,18 @@ def measure_stall(cluster: Any, options: argparse.Namespace) -> dict[str, object
     checkpoint = start_checkpoint(cluster, options, size, *flags)
     wait_until(lambda: checkpoint.done() or sum(get_loads()) >= options.at * options.servers,
                f"the servers have received {options.at} of the checkpoint")
+    event_time = time.monotonic()
     start_event(cluster, options, checkpoint.done)
+    event_seconds = time.monotonic() - event_time
     result = checkpoint.result()
     metadata_logs = "".join(cluster.read_log(node) for node in cluster.list_nodes("mds"))
     figures = {"data": result["data"], "verified": result["verified"],
                "stall_s": round(result["stall_s"], 2), "read_mib_s": round(result["read_mib_s"]),
+               "event_s": round(event_seconds, 1),
                "link_share": round(options.seconds / result["stall_s"], 3),
                "resent_share": round(cluster.get_resent_share(), 4)}
+    if options.log_file:
+        options.log_file.write_text(metadata_logs)
     figures |= {name: metadata_logs.count(message) for name, message in COUNTED_MESSAGES.items()}
     if options.readers:
         return figures | {key: round(result[key], 4) for key in ("reader_p50_s", "reader_p99_s")}
@@ -181,6 +187,7 @@ def parse_options() -> argparse.Namespace:
                         help="the client machines from which the rack is unreachable")
     parser.add_argument("--at", type=float, default=0.5,
                         help="the share of the checkpoint that precedes the event")
+    parser.add_argument("--log-file", type=Path, help="receives the metadata servers' logs")
     parser.add_argument("--directory", default="/dev/shm", help="the parent of the cluster")
     options = parser.parse_args()
     if "rack" in options.event and options.racks == 0:

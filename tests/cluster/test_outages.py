@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from cluster.restores import list_stripe_servers
 from support import checkpoint_faults
 from support.network import has_network_privileges
 from support.processes import wait_until
@@ -49,6 +50,7 @@ def run_checkpoint(cluster: RateLimitedCluster, inject_fault: Callable[[], None]
         assert not results[0].done(), results[0].result()
         inject_fault()
         assert results[0].result()
+    print(cluster.read_log("mds0"))  # It says why a replica has moved.
     return [cluster.run_json_command("layout", path)["epoch"] for path in list_files(cluster)]
 
 
@@ -88,3 +90,17 @@ def test_files_leave_a_rack_without_power_in_one_epoch(racked_cluster: RateLimit
     epochs = run_checkpoint(racked_cluster, lambda: checkpoint_faults.cut_power(
         racked_cluster, racked_cluster.list_rack(0)))
     assert epochs == [2, 2]
+
+
+def test_files_leave_a_slow_rack(racked_cluster: RateLimitedCluster) -> None:
+    """The slow links would need two minutes for their part."""
+    rack = racked_cluster.list_rack(0)
+
+    def limit_links() -> None:
+        for node in rack:
+            racked_cluster.limit_link(node, LINK_RATE // 20)
+
+    run_checkpoint(racked_cluster, limit_links)
+    for path in list_files(racked_cluster):
+        stripes = list_stripe_servers(racked_cluster, path)
+        assert not {node for stripe in stripes for node in stripe} & set(rack)

@@ -18,8 +18,6 @@ SAVE_TIMEOUT = 45
 
 @pytest.mark.skipif(not has_network_privileges(),
                     reason="rate limits need root and network namespaces")
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the client takes two congested links for its own congestion")
 def test_file_leaves_two_servers_behind_slow_links(work_directory: Path) -> None:
     """Each slow link would need over 130 s for its part of the file."""
     with contextlib.ExitStack() as stack, concurrent.futures.ThreadPoolExecutor(1) as executor:

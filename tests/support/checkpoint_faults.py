@@ -45,13 +45,16 @@ def restart_nodes(cluster: RateLimitedCluster, nodes: list[str], seconds: float)
     cluster.kill_nodes(*nodes)
     servers = [node for node in nodes if node.startswith("ds")]
     with concurrent.futures.ThreadPoolExecutor(len(nodes)) as executor:
-        starts = []
-        for node in [node for node in nodes if node not in servers] + servers:
-            share = servers.index(node) / len(servers) if node in servers else 0
-            time.sleep(max(0.0, start_time + seconds * (1 + share) / 2 - time.monotonic()))
-            starts.append(executor.submit(cluster.start_node, node))
-    for start in starts:
-        start.result()
+        time.sleep(seconds / 2)
+        starts = executor.map(cluster.start_node, set(nodes) - set(servers))
+        for index, node in enumerate(servers):
+            share = (1 + (index + 1) / len(servers)) / 2
+            time.sleep(max(0.0, start_time + share * seconds - time.monotonic()))
+            # `cluster start` polls the status, and each status probes every data server.
+            with cluster.enter_machine(node):
+                cluster.start_process([cluster.binary, "data-server", "--config",
+                                       cluster.directory / node / "config.toml"], node)
+        list(starts)
 
 
 def cut_power(cluster: RateLimitedCluster, nodes: list[str]) -> None:

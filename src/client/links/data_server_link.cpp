@@ -229,7 +229,7 @@ Task<Result<pb::ReadClocks::Reply>> DataServerLink::read_clocks(Duration timeout
 // For a failed WRITE. Files leave a server whose own link is slow, so the first failures there must
 // not delay the WRITEs to the others. If a repetition fails too, the file has stayed.
 bool DataServerLink::is_exempt_from_throttle(LocalTime write_start_time) {
-  if (!monitor_.is_only_congested_link(*this)) return false;
+  if (!monitor_.is_slow_at_server(*this)) return false;
   const LocalTime now = runtime_.get_time();
   if (exemption_time_ < now - kExemptionInterval) exemption_time_ = now;
   return write_start_time < exemption_time_;

@@ -30,6 +30,8 @@ constexpr Duration kSampleLifetime = 1s;
 constexpr Duration kCongestionMemory = 10s;
 // A throttled client uses one link at a time, with long pauses.
 constexpr Duration kComparisonMemory = 5min;
+// As many as the metadata server lets one client's files leave.
+constexpr size_t kMaxSlowDomainCount = 2;
 
 }  // namespace
 
@@ -47,16 +49,22 @@ bool LinkMonitor::is_congested() const {
       links_, [&](const auto& entry) { return entry.second.get_congestion_time() > min_time; });
 }
 
-bool LinkMonitor::is_only_congested_link(const DataServerLink& link) const {
-  const LocalTime now = runtime_.get_time();
-  if (link.get_congestion_time() <= now - kCongestionMemory) return false;
-  bool has_fast_link = false;
-  for (const auto& [server_id, other] : links_) {
-    if (&other == &link) continue;
-    if (other.get_congestion_time() > now - kComparisonMemory) return false;
-    has_fast_link |= other.get_acknowledgement_time() > now - kComparisonMemory;
+bool LinkMonitor::is_slow_at_server(const DataServerLink& link) const {
+  if (link.get_congestion_time() <= runtime_.get_time() - kCongestionMemory) return false;
+  const LocalTime min_time = runtime_.get_time() - kComparisonMemory;
+  std::set<uint32_t> slow_indexes;
+  std::set<uint32_t> used_indexes;
+  for (const auto& [server_id, link] : links_) {
+    const bool is_slow = link.get_congestion_time() > min_time;
+    if (is_slow) slow_indexes.insert(link.get_domain_index());
+    if (is_slow || link.get_acknowledgement_time() > min_time) {
+      used_indexes.insert(link.get_domain_index());
+    }
   }
-  return has_fast_link;
+  const size_t count = slow_indexes.size();
+  // A single slow domain needs only one other for comparison.
+  const bool is_exception = count == 1 ? used_indexes.size() > 1 : 2 * count < used_indexes.size();
+  return count <= kMaxSlowDomainCount && is_exception;
 }
 
 // The interval is random, so that among many clients some notice a silent server at once.

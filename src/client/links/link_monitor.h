@@ -53,9 +53,9 @@ class LinkMonitor {
 
   // True if a payload that had been queued for seconds has recently advanced, to any server.
   [[nodiscard]] bool is_congested() const;
-  // True if `link` is congested, while others have carried WRITEs and none of them has been. The
-  // bottleneck is then its server's link, and not the client's.
-  [[nodiscard]] bool is_only_congested_link(const DataServerLink& link) const;
+  // True if `link` is congested, while the links to most failure domains that have carried WRITEs
+  // have not been. The bottleneck is then on its server's side, and not the client's link.
+  [[nodiscard]] bool is_slow_at_server(const DataServerLink& link) const;
   // Returns true if most of a sample of the servers that are up answer no PING. Failed writes
   // cannot show that, because a writer blocks on the first few. Callers share a recent result.
   Task<bool> detect_isolation();

@@ -46,7 +46,7 @@ Task<Status> prepare_write_retry(Layout& layout, ServerId server_id, Error error
       co_return status;
     }
   } else if (error.code == ErrorCode::kIo || (link.is_unreachable() && !monitor.is_congested()) ||
-             (is_late && monitor.is_only_congested_link(link))) {
+             (is_late && monitor.is_slow_at_server(link))) {
     layout.get_fault_reporter().report_failed_server(server_id, ServerFault::kFailed);
   }
   co_return co_await prepare_retry(layout, server_id, std::move(error), std::move(ticket), backoff);

@@ -12,8 +12,9 @@ constexpr Duration kStallTimeout = 10s;
 
 }  // namespace
 
-CopyStallDetector::CopyStallDetector(Term& term, const DataServers& servers, Callback on_stall)
-    : term_(term), servers_(servers), on_stall_(std::move(on_stall)) {
+CopyStallDetector::CopyStallDetector(Term& term, const DataServers& servers,
+                                     const ReplicaTracker& tracker, Callback on_stall)
+    : term_(term), servers_(servers), tracker_(tracker), on_stall_(std::move(on_stall)) {
   scope_.spawn(check_copies());
 }
 
@@ -47,7 +48,8 @@ std::map<ServerId, Duration> CopyStallDetector::list_idle_targets(const File& fi
     for (const ReplicaPlacement& replica : stripe.replicas) {
       const RegisteredServer& server = servers_.get_server(replica.server_id);
       if (replica.state == pb::REPLICA_SYNCING && server.is_up() &&
-          server.last_copy_time < min_copy_time && server.report.copy_backlog_bytes() == 0) {
+          server.last_copy_time < min_copy_time && server.report.copy_backlog_bytes() == 0 &&
+          !tracker_.is_awaiting_merge(file.id, index, server.id)) {
         Duration& timeout = timeouts.try_emplace(server.id, Duration::max()).first->second;
         timeout = std::min(timeout, get_stall_timeout(file, stripe));
       }
@@ -63,6 +65,7 @@ Task<> CopyStallDetector::check_copies() {
   while (true) {
     co_await sleep_for(term_.runtime, kCopyStallCheckInterval);
     const auto previous_times = std::exchange(idle_times, {});
+    if (servers_.is_in_outage()) continue;  // A copy may need a peer that has yet to return.
     ScanPacer pacer(term_.runtime);
     for (FileId id = file_ids.find_next(0); id != 0; id = file_ids.find_next(id)) {
       const File& file = term_.state.files.at(id);

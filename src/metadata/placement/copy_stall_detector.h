@@ -2,6 +2,7 @@
 // and rebalances wait for them.
 #pragma once
 
+#include "metadata/placement/replica_tracker.h"
 #include "metadata/servers/data_servers.h"
 
 namespace leasefs::metadata {
@@ -12,7 +13,8 @@ class CopyStallDetector {
 
   // Invokes `on_stall` once per timeout for each server that has a syncing replica of the file and
   // has copied nothing, although a source in sync is up. It may change the file's placement.
-  CopyStallDetector(Term& term, const DataServers& servers, Callback on_stall);
+  CopyStallDetector(Term& term, const DataServers& servers, const ReplicaTracker& tracker,
+                    Callback on_stall);
 
   // True if the server had a stall within `period`, and has neither copied nor restarted since.
   [[nodiscard]] bool has_stalled(ServerId server_id, Duration period = kAvoidanceDuration) const;
@@ -25,6 +27,7 @@ class CopyStallDetector {
 
   Term& term_;
   const DataServers& servers_;
+  const ReplicaTracker& tracker_;
   Callback on_stall_;
   std::map<ServerId, LocalTime> stall_times_;
   TaskScope scope_;

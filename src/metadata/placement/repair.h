@@ -116,7 +116,7 @@ class Repair {
   std::optional<CopyCounts> copy_counts_;
   // For pending stripes. Cached for as long, because every rank of a job may retry its grant.
   std::map<FileId, Status> grant_refusals_;
-  CopyStallDetector stall_detector_{term_, servers_,
+  CopyStallDetector stall_detector_{term_, servers_, tracker_,
                                     std::bind_front(&Repair::reject_stalled_target, this)};
   TaskScope scope_;
 };

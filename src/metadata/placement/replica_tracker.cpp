@@ -126,7 +126,10 @@ class MergeMonitor {
       }
       if (!is_check_due || merge.targets.empty()) continue;
       const std::vector<ServerId> target_ids = select_rollback_targets(*file, index, merge);
-      if (!has_stalled(merge, target_ids)) continue;
+      const auto is_complete = [&](ServerId id) {
+        return tracker_.is_awaiting_merge(key.first, key.second, id);
+      };
+      if (!has_stalled(merge, target_ids) || std::ranges::all_of(target_ids, is_complete)) continue;
       Rollback rollback{.file_id = file_id, .stripe = index, .source_ids = merge.source_ids};
       for (const auto& [id, state] : stripe.replicas) {
         if (std::ranges::count(target_ids, id) > 0) {
@@ -385,6 +388,13 @@ bool ReplicaTracker::has_failed(FileId file_id, uint32_t stripe, ServerId server
   const ReplicaProgress* progress = find_value(*file, std::pair(stripe, server_id));
   return progress != nullptr && progress->has_failed &&
          progress->incarnation == term_.state.get_server(server_id).incarnation();
+}
+
+bool ReplicaTracker::is_awaiting_merge(FileId file_id, uint32_t stripe, ServerId server_id) const {
+  const FileProgress* file = find_value(files_, file_id);
+  if (file == nullptr) return false;
+  const ReplicaProgress* progress = find_value(*file, std::pair(stripe, server_id));
+  return progress != nullptr && progress->complete_epoch != 0;
 }
 
 const ReplicaTracker::StripeRecovery& ReplicaTracker::get_recovery(FileId file_id,

@@ -45,6 +45,8 @@ class ReplicaTracker {
   // Creates the entry if necessary, and resets it if the server has restarted.
   ReplicaProgress& get_progress(FileId file_id, uint32_t stripe, ServerId server_id);
   [[nodiscard]] bool has_failed(FileId file_id, uint32_t stripe, ServerId server_id) const;
+  // True if the replica has reported a finished copy, and stays syncing until its merge starts.
+  [[nodiscard]] bool is_awaiting_merge(FileId file_id, uint32_t stripe, ServerId server_id) const;
   // True if the stripe has an *unmerged* replica, which may alone hold batches of an open writer:
   // after a restart, another replica has come into sync without a source that had all of them.
   [[nodiscard]] bool may_have_missed_batches(const File& file, uint32_t stripe) const;

@@ -146,10 +146,14 @@ TEST_F(OutageTest, UndisturbedCheckpointMovesNothing) {
   EXPECT_EQ(max_epoch, 1);
 }
 
-class ClusterOutageTest : public OutageTest, public testing::WithParamInterface<Duration> {
+// It exceeds the failure timeout of congestion.
+constexpr Duration kOutageDuration = 20s;
+constexpr Duration kOutageEndTime = kFaultTime + kOutageDuration;
+
+class ClusterOutageTest : public OutageTest {
  protected:
-  void expect_checkpoint_to_wait_for(Duration outage_duration) {
-    EXPECT_LT(write_checkpoint(), kNormalStall + outage_duration + 5s);
+  void expect_checkpoint_to_wait() {
+    EXPECT_LT(write_checkpoint(), kNormalStall + kOutageDuration + 5s);
     // The first receive windows, which hold half of this small checkpoint, may be sent twice.
     EXPECT_LE(total_bytes, kMirroredBytes + kRackedServerCount * (kMiB + kRackedStripeUnit));
     EXPECT_EQ(max_epoch, 1);
@@ -160,7 +164,7 @@ class ClusterOutageTest : public OutageTest, public testing::WithParamInterface<
 };
 
 // As in TCP's retransmission backoff, the clients' interrupted connections stay silent.
-TEST_P(ClusterOutageTest, NetworkReturnsServerByServer) {
+TEST_F(ClusterOutageTest, NetworkReturnsServerByServer) {
   network.set_frame_filter([this](const FrameEvent& event) {
     last_connection_id = std::max(last_connection_id, event.connection_id);
     const bool is_client_reply = received_bytes.contains(event.source.get_index()) &&
@@ -168,32 +172,30 @@ TEST_P(ClusterOutageTest, NetworkReturnsServerByServer) {
     return is_client_reply && event.connection_id <= last_interrupted_id ? FrameAction::kHold
                                                                          : FrameAction::kDeliver;
   });
-  const Duration end_time = kFaultTime + GetParam();
   for (size_t index = 0; index < servers.size(); ++index) {
     const Node& node = servers[index]->get_node();
     simulator.schedule_event(kFaultTime, [&] { network.set_isolated(node, true); });
-    simulator.schedule_event(end_time - index * 10ms, [&] { network.set_isolated(node, false); });
+    simulator.schedule_event(kOutageEndTime - index * 10ms,
+                             [&] { network.set_isolated(node, false); });
   }
-  simulator.schedule_event(end_time - 2s, [&] { last_interrupted_id = last_connection_id; });
-  expect_checkpoint_to_wait_for(GetParam());
+  simulator.schedule_event(kOutageEndTime - 2s, [&] { last_interrupted_id = last_connection_id; });
+  expect_checkpoint_to_wait();
 }
 
-TEST_P(ClusterOutageTest, DataServersRestartOneByOne) {
+TEST_F(ClusterOutageTest, DataServersRestartOneByOne) {
   schedule_crashes(servers, CrashKind::kPowerLoss);
-  schedule_starts(servers, kFaultTime + GetParam(), GetParam() * 2 / 3);
-  expect_checkpoint_to_wait_for(GetParam());
+  schedule_starts(servers, kOutageEndTime, kOutageDuration * 2 / 3);
+  expect_checkpoint_to_wait();
 }
 
-TEST_P(ClusterOutageTest, AllServersRestart) {
+TEST_F(ClusterOutageTest, AllServersRestart) {
   schedule_crashes(cluster.list_servers(), CrashKind::kKill);
   for (const auto& machine : cluster.get_metadata_machines()) {
     simulator.schedule_event(kFaultTime + 3s, [&] { machine->start_process(); });
   }
-  schedule_starts(servers, kFaultTime + GetParam(), GetParam() / 2);
-  expect_checkpoint_to_wait_for(GetParam());
+  schedule_starts(servers, kOutageEndTime, kOutageDuration / 2);
+  expect_checkpoint_to_wait();
 }
-
-INSTANTIATE_TEST_SUITE_P(Durations, ClusterOutageTest, testing::Values(10s, 20s));
 
 TEST_F(OutageTest, ServersThatMissTheEndOfAnOutageAreReplacedTogether) {
   schedule_crashes(servers, CrashKind::kKill);
@@ -215,6 +217,21 @@ TEST_F(OutageTest, SlowShutdownDelaysNoRestart) {
   schedule_crashes(servers, CrashKind::kKill, 6s);
   schedule_starts(servers, kFaultTime + 15s, 5s);
   EXPECT_LT(write_checkpoint(), kNormalStall + 15s + 5s);
+}
+
+// The copies that replace the first servers have no source during the outage, and need merges.
+TEST_F(OutageTest, OutageDuringARepairDelaysNoMerge) {
+  for (size_t index = 1; index < servers.size(); index += 13) {
+    simulator.schedule_event(kFaultTime - 400ms,
+                             [server = servers[index]] { server->crash_process(); });
+  }
+  schedule_crashes(cluster.list_servers(), CrashKind::kPowerLoss);
+  for (const auto& machine : cluster.get_metadata_machines()) {
+    simulator.schedule_event(kFaultTime + 1s, [&] { machine->start_process(); });
+  }
+  schedule_starts(servers, kFaultTime + 20s, 18s);
+  EXPECT_LT(write_checkpoint(), kNormalStall + 20s + 5s);
+  EXPECT_LT(total_bytes, kMirroredBytes * 6 / 5);
 }
 
 TEST_F(OutageTest, RackThatRestartsLeavesAndRejoinsInOneStep) {

@@ -1,0 +1,84 @@
+# Outages and racks
+
+## Problem
+
+The failure detector judged each data server alone. An independent tester, a model, measured commit 071fcf7 on real processes.
+The undisturbed stall was 12 to 14 s.
+
+| Fault in mid-checkpoint | Result | Cause |
+| --- | --- | --- |
+| 200 servers are disconnected for 10 s, or restart | 102 s; a restart of everything failed the job | Files left each server that had yet to return. A restarted replica synced without its peer, and needed a merge. Each step was an epoch, which fenced the writes in flight. |
+| One mount cannot reach 4 of 40 servers | `EIO` | A client could make files leave two servers per minute |
+| 35% of the servers lose power | 44 s where the links need 18.5 | Over a quarter counted as congestion. Sources counted like targets, so the targets were uneven. |
+| A rack at a tenth of its speed | 146 s | Slow servers hid each other, and one in 64 could be slow |
+| A server pauses 1 s in 1.5 | 28 s | No pause reached `failure_timeout` |
+
+## Rules
+
+| Rule | Replaces |
+| --- | --- |
+| The domain with the most affected servers counts as one failure | Four limits that counted servers: congestion, slowness, reports and suspicions |
+| An outage lasts from the absence of most servers until their return has ended. Nothing moves, syncs or merges meanwhile. The same class holds back the reinstatement of a rack. | One epoch per returning server |
+| Failures that occur together share a verdict, and a file drops its surplus replicas together | One epoch per check, and one per finished copy |
+| A client samples the domain of a server that it reports, with the code that sampled the cluster | One report per server. A blocked writer sees only the first few. |
+| A connection that is silent for 3 s while its server answers is replaced | TCP's backoff, which adds up to the length of the outage |
+
+## Options
+
+| Question | Rejected | Why |
+| --- | --- | --- |
+| How to await servers | Keep them `Connecting` | That state also blocks a replacement under the same name, key changes and rebalances |
+| When a return has ended | A fixed time after the last return | 200 servers in 20 s are 0.1 s apart, and 6 are 3 s apart. Twice the longest interval fits both. |
+| Restarted mirrors | Let the first sync, and merge all in one epoch | That epoch repeats every batch in the clients' windows. Deferring the sync uses an existing path and needs no epoch. |
+| Which servers of a rack are unreachable | The client probes its silent links | A window of 4 MiB has four to eight of them |
+| Stalled connections | `TCP_USER_TIMEOUT` of seconds; `TCP_RTO_MAX_MS` | The first would reset the connections of a congested client, and misses lost replies. The second needs Linux 6.15. Neither was built. |
+
+## Results
+
+Real processes, one run each, every byte verified, on 32 cores with a load average of 60 to 160. The links need 10 s, and an undisturbed checkpoint was not measured.
+The old code was not run alternately; its figures are those above. The runs with 40 servers used `tools/link_limited_stall.py` with links of 4 MiB/s, and the first version of these rules.
+
+| Servers | Fault | Stall | Received bytes, as a multiple of the checkpoint's |
+| --- | --- | --- | --- |
+| 40 | Network outage of 10 s | 21.7 s | 1.09 |
+| 40 | The data servers restart within 10 s | 22.6 s | 1.15 |
+| 40 | One of 4 mounts cannot reach 8 servers | 17.2 s | 1.18 |
+| 40 | 10 servers lose power; the others need 13.3 s | 15.9 s | 1.25 |
+| 40 | 4 servers at a tenth of their speed | 15.9 s | 1.21 |
+| 200 | Everything restarts within about 15 s | 40.0 and 39.1 s | 1.4 |
+
+The last row misses the goal of the normal stall plus the outage plus 5 s, and of 1.2 times the bytes, although the traced file stayed in epoch 1. The likely cause is that a late server
+copies the batches that the clients are also repeating. Those are most of so small a checkpoint. Not tried: postponing that sync while clients wait for the server.
+
+`outage_test.cpp`, with 200 simulated servers and an undisturbed stall of 2.0 s:
+
+| Fault | Stall | New epochs |
+| --- | --- | --- |
+| For 20 s: no network; the data servers restart; everything restarts | 26.7; 23.1; 23.2 s | 0 |
+| A rack is unreachable for one client; for all | 3.7; 4.4 s | 1 |
+| 10, 25, 33% of the servers lose power | 3.1, 3.9, 5.3 s | 1 |
+| A server pauses 1 s in 1.5, with links that need 6 s | 8.6 s | 1 |
+
+## Wrong guesses and failures
+
+- The first version pulled the late servers of a rack into the first verdict. If some connections are reset and others go silent, that gave two epochs, and a shutdown over
+  2 s gave 28. The verdict now waits for the others instead, and both cases need one epoch or none. A shutdown over 6 s still costs 11 epochs, and about 2 s.
+- New servers counted as absent while they joined, so that adding many looked like an outage.
+- The metadata server's rule for slow links misses a slow rack with two mounts: so few clients leave no RESERVE waiting. The clients report such servers one by one, after a WRITE has failed.
+  Reporting a domain as soon as it alone was congested was faster, and was removed: at the start of a checkpoint on 200 servers, files left two healthy racks.
+- That false alarm, followed by a restart of everything, took 95 s. Finished replicas that waited for a merge counted as stalled copies, 360 times, and were replaced.
+  They no longer count, and no copy stalls during an outage. `OutageDuringARepairDelaysNoMerge` went from 17 such stalls and 35 epochs to none and 15.
+- A simulated link of 256 KiB/s queues the first receive window for 4 s, and the undisturbed checkpoint did not finish. The scenarios use 1 MiB/s and fair queueing.
+  That window is half of their checkpoint, so their bytes say little, and the slow rack has its own shape with 15 servers.
+- With the first version, one simulated run moved 15 servers before an outage and lost a rack in it. Its merges stalled and were rolled back: 39 s and 49 epochs.
+  Three similar faults did not repeat that; the cause was probably the one above. Another guess was that ordinary copies postpone merges. Letting only unmerged replicas postpone them gave 17.7 and 17.2 s against 18.9 and 16.4 s, and was not kept.
+
+## Known issues and tests
+
+| Test | Outcome |
+| --- | --- |
+| `test_file_leaves_two_servers_behind_slow_links` | [Fixed](bugs/two-slow-servers.md); no longer an expected failure |
+| `test_client_that_reaches_three_of_eight_servers_saves_a_file` | Still open |
+| `test_restart_moves_no_replica` | New. It failed in one of 16 runs, at a load average of 165, with one extra epoch. The log was lost. |
+| The rows about hung disks, drains and replacement space | Not examined |
+| `RebalanceCancelsNamesAndRetriesStalledMoves` | Changed: only the new server's copies stall. With all stalled, some placements had a second move under way at the check. |
