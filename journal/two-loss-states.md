@@ -38,7 +38,11 @@ With 4 ranks of 16 MiB, the collective writes of `ompio` in both versions hung f
 ## What became weaker
 
 - Without notices, nobody knows how far a crashed mount had written. A rewrite of the committed size then counts as full (`test_header_update_does_not_replace_a_lost_tail`, open).
+  Left to try: each replica keeps the highest end of its aborted batches, and CHECKREWRITE requires the size to reach it. That misses writes that never left the mount.
+  The only exact rule is that after an unreported crash only a truncate or `accept-loss` counts, but a job that rewrites in place then needs an operator.
 - `cp` and `SEEK_DATA` no longer fail on the holes of a file that only may be incomplete, unless its directory has `require_complete`.
+  So `mv` to another file system succeeds and removes the source (`test_move_of_a_crashed_writers_holes_to_another_file_system_fails`, open).
+  Left to try: fail `SEEK_DATA` and `SEEK_HOLE` again if the file has a hole, as the data servers report it. That stops GNU `cp` and `mv` for files that look sparse, but no copy by plain reads.
 - Repeating only the lost writes no longer clears a state. A rewrite by data sieving reads holes, so it needs a truncate first.
 
 ## The former known issues

@@ -37,6 +37,16 @@ def test_holes_of_a_crashed_writer_are_copied_except_over_a_file_by_get(
     machines.run_command(BINARY, "get", "/new", local_path, mount_index=1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the kernel answers EXDEV itself, and the copy is an ordinary read")
+def test_move_of_a_crashed_writers_holes_to_another_file_system_fails(
+        machines: Machines, work_directory: Path) -> None:
+    with interrupt_writer(machines, signal.SIGKILL):
+        write_bytes_at(machines.paths[1] / "new", 1 << 20, b"tail")
+    result = machines.run_command("mv", "new", work_directory / "moved", mount_index=1, check=False)
+    assert result.returncode != 0 and (machines.paths[1] / "new").exists()
+
+
 def test_log_of_a_crashed_writer_can_be_copied(machines: Machines) -> None:
     with start_interpreter(machines.paths[0] / "log") as writer:
         execute_successfully(writer, "os.write(descriptor, b'saved'); os.fsync(descriptor)")
