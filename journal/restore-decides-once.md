@@ -36,10 +36,12 @@ that were to be deleted, including the inference of rewrites.
 | Keep that code for the replay | Exact, and nothing is deleted |
 | Refuse a journal with untrimmed records | It refuses every cluster that was stopped within a second of a `close` |
 | Replay without the records, and let each trim correct the version | Exact once a stripe is trimmed. Otherwise a replica with the higher true version would skip a commit |
-| The same, with 32 records without effect before the untrimmed ones, and idempotent commits and truncates | Chosen: 100 lines |
+| The same, with 32 records without effect before the untrimmed ones, and idempotent commits and truncates | **Lost a saved commit** in CI. A trim counts the unlisted records, so it reached the replay's lower bound while the last commit was on no disk, and the replay dropped it. I had judged that window negligible; it is half a second after a `chmod` and two commits |
+| Dropping the padding only at a trim that follows the last record by a second | It passed, but depends on the replicas' speed, and 32 is no bound: a loop of `ftruncate` exceeds it |
+| Count an upper bound of the unlisted records from their causes, and drop only the records that a trim covers even then | Chosen: independent of timing. Every stripe that was written since the last snapshot stays padded, with at least 8 records, until the new release trims it |
 
-A trim can cover all of a stripe's records by the replay's count and not by the true one. Replicas save a record within a second, so only a trim after that time ends the padding.
-A commit is lost only if, in addition, its replicas had not saved it by then and the old release crashed as its last act. The upgrade steps stop the clients first.
+The bound must cover each cause in those releases' appliers: permissions, paths, growth, stripe counts and loss statuses.
+`test_crash_at_a_random_time_before_the_upgrade_loses_nothing` exercises all but the last.
 
 A first version sent every padded file with an open writer to lost+found. The fixtures of formats 3 to 5 have such a file, so the replicas now report
 whether the backup's writers have a later record. A second version tolerated a replica that is ahead only by an abort record just in clusters without an earlier restore.

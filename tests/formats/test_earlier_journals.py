@@ -1,6 +1,7 @@
 """Journals, backups and restores that an earlier release has left unfinished."""
 
 import os
+import random
 import time
 from pathlib import Path
 
@@ -106,6 +107,54 @@ def test_commit_that_no_replica_has_saved_survives(start_cluster: StartCluster,
     cluster.binary = BINARY
     cluster.start_all_nodes()
     files.verify_files()
+
+
+def change_file_at_random(mounted: MountedFiles, generator: random.Random, path: str) -> None:
+    choice = generator.random()
+    if choice < 0.2:
+        mounted.get_local_path(path).chmod(generator.choice([0o600, 0o640, 0o644]))
+    elif choice < 0.3:
+        mounted.get_local_path("/directory").chmod(generator.choice([0o700, 0o750, 0o755]))
+    elif choice < 0.35:
+        for _ in range(50):
+            mounted.truncate_file(path, len(mounted.contents[path]) + 1)
+    elif choice < 0.5:
+        mounted.truncate_file(path, generator.randrange(MIB))
+    else:
+        mounted.write_range(path, generator.randrange(MIB), generator.randint(1, 200_000))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_crash_at_a_random_time_before_the_upgrade_loses_nothing(start_cluster: StartCluster,
+                                                                 is_soak: bool, seed: int) -> None:
+    seed = random.randrange(1 << 32) if is_soak else seed
+    print(f"seed {seed}")
+    generator = random.Random(seed)
+    cluster = start_release(start_cluster, LAST_FORMAT_5_RELEASE, stripe_unit="256K",
+                            snapshot_entries=generator.choice([50, 20_000]))
+    mounted = MountedFiles(cluster)
+    mounted.get_local_path("/directory").mkdir()
+    paths = [f"/directory/file{index}" for index in range(4)]
+    for path in paths:
+        mounted.write_range(path, 0, 1000)
+    deadline = time.monotonic() + generator.uniform(1, 4)
+    while time.monotonic() < deadline:
+        change_file_at_random(mounted, generator, generator.choice(paths))
+    node_groups = [["mds0"], cluster.list_nodes("ds")]
+    generator.shuffle(node_groups)
+    for nodes in node_groups:
+        time.sleep(generator.choice([0, generator.uniform(0, 1.5)]))
+        cluster.kill_nodes(*nodes)
+    mounted.mount.process.kill()
+    files = mounted.take_expected_files()
+
+    cluster.binary = BINARY
+    if seed % 3 == 0:
+        assert restore_cluster(cluster, take_backup(cluster))["lost_found_file_count"] == 0
+    else:
+        cluster.start_all_nodes()
+    files.verify_files()
+    wait_until_fsck_passes(cluster)
 
 
 @pytest.mark.parametrize("commit", ["abdb37c", "8280f62", LAST_FORMAT_5_RELEASE])

@@ -5,9 +5,11 @@
 namespace leasefs::metadata {
 namespace {
 
-// The replicas of those releases saved a record within this time. An earlier trim may exclude the
-// last records although its version reaches the lower bound.
-constexpr Duration kLegacyRecordFlushDelay = 1s;
+// The most unlisted records that one cause has added to a stripe.
+constexpr uint64_t kPermissionRecordCount = 3;   // History, owner and mode.
+constexpr uint64_t kGrowthRecordCount = 2;       // History and size.
+constexpr uint64_t kStripeCountRecordCount = 2;  // History and count.
+constexpr uint64_t kLossRecordCount = 2;  // The status, and the abort of an id without a layout.
 
 }  // namespace
 
@@ -20,37 +22,86 @@ Status LegacyReplay::check_exact() const {
       "100; or use `leasefs metadata backup` and `leasefs metadata restore` of this release");
 }
 
+void RecordApplier::count_unlisted_records(const stored::Mutation& mutation) {
+  if (!has_unlisted_stripe_records(record_.format_version())) return;
+  LegacyReplay& legacy = state_.legacy;
+  const auto add_records = [&](FileId file_id, uint64_t count) {
+    if (state_.files.contains(file_id)) legacy.unlisted_records[file_id].max_count += count;
+  };
+  const auto add_permission_change = [&](FileId inode_id) {
+    const Inode* inode = state_.find_inode(inode_id);
+    if (inode != nullptr && inode->is_directory()) ++legacy.directory_change_count;
+    add_records(inode_id, kPermissionRecordCount);
+  };
+  if (mutation.has_set_attributes()) add_permission_change(mutation.set_attributes().file_id());
+  if (mutation.has_remove_entry())
+    add_permission_change(find_entry(state_, mutation.remove_entry()));
+  if (mutation.has_add_entry()) {
+    const Inode* inode = state_.find_inode(mutation.add_entry().file_id());
+    if (inode != nullptr && inode->link_count > 0)
+      add_records(inode->get_id(), kPermissionRecordCount);
+  }
+  if (mutation.has_set_size()) {
+    add_records(mutation.set_size().file_id(), kGrowthRecordCount + kLossRecordCount);
+  }
+  if (mutation.has_set_lost_ranges())
+    add_records(mutation.set_lost_ranges().file_id(), kLossRecordCount);
+  if (mutation.has_report_loss()) add_records(mutation.report_loss().file_id(), kLossRecordCount);
+  if (mutation.has_flush_aborts()) {
+    add_records(mutation.flush_aborts(), kLossRecordCount + kPermissionRecordCount);
+  }
+  const Layout* layout =
+      mutation.has_commit() ? state_.find_layout(mutation.commit().layout_id()) : nullptr;
+  if (layout == nullptr) return;
+  const File& file = state_.files.at(layout->file_id);
+  LegacyReplay::UnlistedRecords& unlisted = legacy.unlisted_records[file.id];
+  if (std::exchange(unlisted.directory_change_count, legacy.directory_change_count) !=
+      legacy.directory_change_count) {
+    unlisted.max_count += kPermissionRecordCount;
+  }
+  if (file.losses || file.lost_transaction_count > 0) unlisted.max_count += kLossRecordCount;
+  const auto& stripes = mutation.commit().stripes();
+  const auto is_new = [&](uint32_t index) { return file.stripes[index].version == 0; };
+  if (!stripes.empty() && std::ranges::all_of(stripes, is_new)) {
+    unlisted.max_count += kStripeCountRecordCount;
+  }
+}
+
 void RecordApplier::pad_legacy_stripe(FileId file_id, uint32_t index, Stripe& stripe) {
   if (!has_unlisted_stripe_records(record_.format_version())) return;
   const auto [position, is_new] = state_.legacy.padded_stripes.try_emplace({file_id, index});
   LegacyReplay::PaddedStripe& padded = position->second;
-  padded = {is_new ? stripe.version : padded.min_version + 1, record_.wall_time_ns()};
-  if (!is_new) return;
-  stripe.version += kPaddingRecordCount;
-  stripe.records.resize(stripe.records.size() + kPaddingRecordCount);
+  padded.min_version = is_new ? stripe.version : padded.min_version + 1;
+  if (is_new) {
+    // Unlike the other records of a snapshot, a growth must not be applied twice.
+    const auto is_growth = [](const StripeRecord& record) {
+      return record.kind == pb::RECORD_TRUNCATE && record.second_operand == 0;
+    };
+    std::ranges::replace_if(stripe.records, is_growth, StripeRecord());
+  }
+  const uint64_t max_count = state_.legacy.unlisted_records[file_id].max_count;
+  if (padded.padding_count >= max_count) return;
+  // Doubling keeps the cost of the insertions linear.
+  const uint64_t added_count = std::max(max_count - padded.padding_count, padded.padding_count);
+  stripe.records.insert(stripe.records.begin(), added_count, StripeRecord());
+  stripe.version += added_count;
+  padded.padding_count += added_count;
 }
 
 bool RecordApplier::trim_padded_stripe(File& file, uint32_t index, uint64_t version) {
-  const auto position = state_.legacy.padded_stripes.find({file.id, index});
-  if (!has_unlisted_stripe_records(record_.format_version()) ||
-      position == state_.legacy.padded_stripes.end()) {
-    return false;
-  }
-  LegacyReplay::PaddedStripe& padded = position->second;
+  if (!has_unlisted_stripe_records(record_.format_version())) return false;
+  LegacyReplay::PaddedStripe* padded =
+      find_value(state_.legacy.padded_stripes, std::pair(file.id, index));
+  if (padded == nullptr) return false;
   Stripe& stripe = file.stripes.edit_element(index);
-  if (version >= padded.min_version &&
-      record_.wall_time_ns() - kLegacyRecordFlushDelay.count() >= padded.append_time_ns) {
-    stripe = {.version = version};
-    state_.legacy.padded_stripes.erase(position);
-    return true;
+  padded->min_version = std::max(padded->min_version, version);
+  const uint64_t max_uncovered_count = padded->min_version + padded->padding_count - version;
+  const auto listed = std::span(stripe.records).subspan(padded->padding_count);
+  if (listed.size() > max_uncovered_count) {
+    const auto first = stripe.records.end() - std::ssize(listed);
+    stripe.records.erase(first,
+                         first + static_cast<ptrdiff_t>(listed.size() - max_uncovered_count));
   }
-  // Each further record that the lower bound omits may stand for a record that is not trimmed.
-  padded.min_version = std::max(padded.min_version, version);
-  std::erase_if(stripe.records, is_padding);
-  const auto kept_count = static_cast<ptrdiff_t>(std::min<uint64_t>(
-      stripe.records.size(), padded.min_version - version + kPaddingRecordCount));
-  stripe.records.erase(stripe.records.begin(), stripe.records.end() - kept_count);
-  stripe.records.insert(stripe.records.begin(), kPaddingRecordCount, StripeRecord());
   stripe.version = version + stripe.records.size();
   return true;
 }

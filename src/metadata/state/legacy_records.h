@@ -1,9 +1,10 @@
 // The replay of journal records of format versions 3 to 5. See journal/restore-decides-once.md.
 //
-// Those releases gave a stripe further records, which changed no byte and which the journal does
-// not list. So the replay can only bound a stripe's version from below, until a TrimRecords states
-// it. Meanwhile the stripe's records follow a *padding* of records without effect. They thus lie
-// above the version of every replica, which skips those that it has applied under a lower number.
+// Those releases gave a stripe *unlisted* records, which change no byte and which the journal does
+// not list. So the replay knows only bounds of a stripe's version, and cannot tell which records a
+// TrimRecords covers. It keeps each record that may be uncovered, after a *padding* of as many
+// records without effect as may be unlisted. A replica thus skips no record that it lacks, and
+// ignores those that it has applied under another number.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -13,10 +14,6 @@
 #include "protocol/stripe_record.h"
 
 namespace leasefs::metadata {
-
-// No stripe had this many further records untrimmed, unless its file's mode changed between each
-// two of ten commits within the trim interval.
-inline constexpr uint64_t kPaddingRecordCount = 32;
 
 inline constexpr uint32_t kFirstRestoreNumberFormatVersion = 6;
 
@@ -33,9 +30,17 @@ constexpr bool is_padding(const StripeRecord& record) {
 struct LegacyReplay {
   struct PaddedStripe {
     uint64_t min_version = 0;    // A lower bound of its version in that release.
-    int64_t append_time_ns = 0;  // The wall time of its last record.
+    uint64_t padding_count = 0;  // At least the number of unlisted records before its last record.
+  };
+  struct UnlistedRecords {
+    // An upper bound for each stripe of the file. The initial value covers the permissions that
+    // precede a stripe's first commit, and changes from before the snapshot.
+    uint64_t max_count = 8;
+    uint64_t directory_change_count = 0;  // At the file's last commit.
   };
 
+  absl::btree_map<FileId, UnlistedRecords> unlisted_records;
+  uint64_t directory_change_count = 0;  // Each may have changed who can reach any file.
   absl::btree_map<std::pair<FileId, uint32_t>, PaddedStripe> padded_stripes;
   // Their size or marks depend on rules for restores that this release lacks.
   absl::btree_set<FileId> adopted_file_ids;

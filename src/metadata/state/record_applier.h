@@ -96,6 +96,8 @@ class RecordApplier {
   void remove_lost_file(FileId file_id);
 
   // legacy_records.cpp: records of earlier releases.
+  // Call it before `mutation` is applied.
+  void count_unlisted_records(const stored::Mutation& mutation);
   // Call it before a record is appended to `stripe`.
   void pad_legacy_stripe(FileId file_id, uint32_t index, Stripe& stripe);
   // Returns false, and changes nothing, unless the stripe is padded.

@@ -152,6 +152,7 @@ uint32_t clear_set_id_bits(uint32_t mode) {
 Result<Effects> RecordApplier::apply_mutations() && {
   state_.next_id = std::max(state_.next_id, record_.next_id());
   for (const stored::Mutation& mutation : record_.mutations()) {
+    count_unlisted_records(mutation);
     RETURN_IF_ERROR(apply_mutation(mutation));
   }
   for (FileId file_id : deletion_candidates_) RETURN_IF_ERROR(delete_inode_if_unused(file_id));

@@ -206,29 +206,29 @@ TEST(SnapshotTest, SnapshotsAndBackupsKeepTheIncompleteMark) {
   EXPECT_TRUE(state.incomplete_file_ids.empty());
 }
 
-TEST(SnapshotTest, StripeRecordsOfFormatVersion5FollowAPaddingUntilTheyAreTrimmed) {
+TEST(SnapshotTest, StripeRecordsOfFormatVersion5StayAfterAPaddingWhileATrimMayExcludeThem) {
   State state;
-  const auto apply = [&](const std::string& mutation, Duration time = 1s) {
+  const auto apply = [&](const std::string& mutation) {
     ASSERT_TRUE(apply_serialized_record(
-        state, serialize_record(fmt::format("format_version: 5 wall_time_ns: {} mutations {{ {} }}",
-                                            time.count(), mutation))));
+        state, serialize_record("format_version: 5 mutations { " + mutation + " }")));
   };
   ASSERT_TRUE(apply_serialized_record(state, serialize_record(kRecordText)));
   const File& file = state.files.at(5);
   apply("trim_records { file_id: 5 stripes: 0 versions: 10 }");
+  // With 100 growths, the two truncates have had the versions 111 and 112.
+  for (int size = 100; size < 200; ++size) {
+    apply(fmt::format("set_size {{ file_id: 5 size: {} }}", size));
+  }
   apply("set_size { file_id: 5 size: 20 }");
   apply("set_size { file_id: 5 size: 10 }");
-  // The first version is below the lower bound, and the second follows the record too soon.
-  for (const auto& [version, time] : {std::pair(11U, 5s), std::pair(13U, 1s)}) {
-    apply(fmt::format("trim_records {{ file_id: 5 stripes: 0 versions: {} }}", version), time);
-    EXPECT_EQ(file.stripes[0].get_trimmed_version(), version);
-    EXPECT_EQ(file.stripes[0].version, version + kPaddingRecordCount + 2);
-    EXPECT_EQ(std::ranges::count_if(file.stripes[0].records, is_padding), kPaddingRecordCount);
-    EXPECT_EQ(file.stripes[0].records.back().first_operand, 10);
+  for (const uint64_t version : {11U, 50U, 111U}) {
+    apply(fmt::format("trim_records {{ file_id: 5 stripes: 0 versions: {} }}", version));
+    const Stripe& stripe = file.stripes[0];
+    EXPECT_EQ(stripe.get_trimmed_version(), version);
+    EXPECT_GT(stripe.version - 1, 111);
+    ASSERT_EQ(std::ssize(stripe.records) - std::ranges::count_if(stripe.records, is_padding), 2);
+    EXPECT_EQ(stripe.records.back().first_operand, 10);
   }
-  apply("trim_records { file_id: 5 stripes: 0 versions: 15 }", 5s);
-  EXPECT_EQ(file.stripes[0].version, 15);
-  EXPECT_TRUE(file.stripes[0].records.empty());
   EXPECT_TRUE(state.legacy.check_exact());
   apply("legacy_adopt_replica { file_id: 5 server_id: 1 newer: '' }");
   EXPECT_TRUE(has_error(state.legacy.check_exact(), ErrorCode::kNotSupported));
