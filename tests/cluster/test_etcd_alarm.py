@@ -38,6 +38,17 @@ def test_compaction_keeps_the_latest_revision(cluster):
     cluster.run_etcdctl("get", "any", f"--rev={latest['header']['revision'] - 1}", check=True)
 
 
+def test_alarm_ends_after_an_operator_has_compacted_the_latest_revision(cluster):
+    wait_until(lambda: "spare" in cluster.run_etcdctl("get", "--prefix", "--keys-only",
+                                                      "leasefs-").stdout, "etcd has spare keys")
+    raise_alarm(cluster)
+    deletion = cluster.run_etcdctl("del", "--prefix", "foreign/", "-w", "json", check=True)
+    revision = json.loads(deletion.stdout)["header"]["revision"]
+    cluster.run_etcdctl("compaction", str(revision), check=True)
+    cluster.start_all_nodes()
+    cluster.start_client().write_file("/new", b"data")
+
+
 def test_rolling_restart_with_a_higher_quota_ends_the_alarm(cluster):
     raise_alarm(cluster)
     restart_members(cluster, 128 * MIB)

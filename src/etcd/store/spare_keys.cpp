@@ -32,9 +32,9 @@ Task<Status> create_spare_keys(EtcdClient& client) {
 Task<Status> erase_spare_key(EtcdClient& client) {
   CO_ASSIGN_OR_RETURN(const auto latest, co_await list_spare_keys(client, 0));
   if (latest.pairs().empty()) co_return {};
-  CO_ASSIGN_OR_RETURN(const auto previous,
-                      co_await list_spare_keys(client, latest.header().revision() - 1));
-  if (previous.pairs_size() > latest.pairs_size()) co_return {};
+  // This read fails if an operator has compacted the latest revision, which leaves nothing to free.
+  const auto previous = co_await list_spare_keys(client, latest.header().revision() - 1);
+  if (!previous || previous->pairs_size() > latest.pairs_size()) co_return {};
   api::EraseRange::Request request;
   request.set_key(latest.pairs(0).key());
   CO_RETURN_IF_ERROR(co_await client.call<api::EraseRange>(request));
