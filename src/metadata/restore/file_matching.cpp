@@ -63,8 +63,10 @@ bool place_replicas(StripePlacement& stripe, const std::map<ServerId, pb::Replic
   return true;
 }
 
-// The file may have bytes that were written under any later owner, mode or ACL.
-void add_lost_file(stored::Record& record, const Inode& inode, pb::LostFile::Cause cause) {
+// The file may have bytes that were written under any later owner, mode or ACL, and at any later
+// time.
+void add_lost_file(stored::Record& record, const Inode& inode, pb::LostFile::Cause cause,
+                   int64_t wall_time_ns) {
   pb::LostFile& lost_file = *record.add_mutations()->mutable_put_lost_file();
   lost_file.set_file_id(inode.get_id());
   lost_file.set_cause(cause);
@@ -75,7 +77,7 @@ void add_lost_file(stored::Record& record, const Inode& inode, pb::LostFile::Cau
   attributes.set_file_id(inode.get_id());
   attributes.set_mode(kLostFileMode);
   attributes.set_access_time_ns(inode.attributes.access_time_ns());
-  attributes.set_modify_time_ns(inode.attributes.modify_time_ns());
+  attributes.set_modify_time_ns(wall_time_ns);
   for (const auto& [name, value] : inode.extended_attributes) {
     if (name.starts_with("user.")) continue;
     stored::ExtendedAttribute& removal = *record.add_mutations()->mutable_set_extended_attribute();
@@ -217,12 +219,12 @@ void FileMatcher::compare_stripe(const File& file, uint32_t index,
     const pb::InventoryEntry& entry = replica->entry;
     if (keeps_version ? is_matching(file, entry) && entry.version() <= stripe.version
                       : get_replica_rank(replica) == get_replica_rank(best)) {
-      // A repair removes any surplus, and a later backup may commit the batches of the best ones.
-      const bool is_surplus =
-          states.size() >= file.mirror_count &&
+      // A later backup may commit the batches of the best replica, so a repair must copy that one.
+      const bool lacks_batches =
+          entry.version() == best->entry.version() &&
           count_uncommitted_batches(entry) < count_uncommitted_batches(best->entry);
       states.try_emplace(replica->server_id,
-                         is_surplus ? pb::REPLICA_RETIRED : pb::REPLICA_IN_SYNC);
+                         lacks_batches ? pb::REPLICA_RETIRED : pb::REPLICA_IN_SYNC);
     } else if (entry.version() == 0 ||
                get_history_number(entry) == get_history_number(best->entry)) {
       states.try_emplace(replica->server_id, pb::REPLICA_RETIRED);
@@ -327,7 +329,8 @@ FileDecision FileMatcher::decide_file(FileId file_id,
   const bool differs = comparison.is_changed || comparison.lacks_data || file == &unknown_file;
   if (differs && !decision.cause) {
     decision.cause = comparison.is_changed ? pb::LostFile::CHANGED : pb::LostFile::INCOMPLETE;
-    add_lost_file(record, *state.find_inode(file_id), *decision.cause);
+    add_lost_file(record, *state.find_inode(file_id), *decision.cause,
+                  term_.runtime.get_wall_time_ns());
   }
 
   const auto [truncate_epoch, truncate_size] = comparison.last_truncate;
