@@ -32,3 +32,20 @@ The same machine type and servers, with `leasefs bench checkpoint --clients 32 -
 | Processor time of a whole run | 33.6, 34.7, 32.5 s | 35.5, 35.3, 35.4 s |
 
 The stalls' ranges overlap, and a run takes 5% more processor time.
+
+## The two loss states, eviction timeout, restore, ACLs and outage rules
+
+Commit 071fcf7 against fecd351 on an idle virtual machine with 32 cores, servers on tmpfs, three alternating runs each, all verified. Clocks are not trusted there.
+The changes were not timed one by one. No difference exceeds the noise, so the 33 to 40% lost since 8280f62 are not regained.
+
+| Workload | 071fcf7 | fecd351 |
+| --- | --- | --- |
+| 4,000 library clients, 200 servers: segmented, 8 GiB, s | 3.26, 3.03, 3.24 | 2.96, 3.01, 3.01 |
+| Strided, 4 GiB, s | 3.92, 3.35, 3.59 | 3.32, 3.39, 3.82 |
+| 4 KiB to each of 4 files, s | 0.86, 0.78, 0.78 | 0.71, 0.67, 0.86 |
+| Creates per second | 7,250, 8,261, 9,317 | 8,845, 8,740, 7,965 |
+| 16 ranks on one mount: segmented, MiB/s | 3,032, 3,052, 2,944 | 3,021, 3,049, 2,971 |
+| Strided | 605, 646, 587 | 652, 615, 565 |
+| Grid | 243, 259, 246 | 272, 282, 250 |
+| 4 mounts behind 200 us: grid, MiB/s | 489, 485, 471 | 472, 482, 484 |
+| Reads of small files per second | 2,244, 2,418, 2,214 | 2,345, 2,342, 2,184 |
