@@ -35,7 +35,7 @@ The undisturbed stall was 12 to 14 s.
 
 ## Results
 
-Real processes, one run each, every byte verified, on 32 cores with a load average of 60 to 160. The links need 10 s, and an undisturbed checkpoint was not measured.
+Real processes, one run each, every byte verified, on 32 cores with a load average of 60 to 190. The links need 10 s, and an undisturbed checkpoint was not measured.
 The old code was not run alternately; its figures are those above. The runs with 40 servers used `tools/link_limited_stall.py` with links of 4 MiB/s, and the first version of these rules.
 
 | Servers | Fault | Stall | Received bytes, as a multiple of the checkpoint's |
@@ -46,8 +46,11 @@ The old code was not run alternately; its figures are those above. The runs with
 | 40 | 10 servers lose power; the others need 13.3 s | 15.9 s | 1.25 |
 | 40 | 4 servers at a tenth of their speed | 15.9 s | 1.21 |
 | 200 | Everything restarts within about 15 s | 40.0 and 39.1 s | 1.4 |
+| 200 | 20 servers lose power; the others need 11.1 s | 19.3 s | 1.2 |
+| 200 | One of 4 mounts cannot reach 20 servers | 30.9 s | 1.08 |
 
-The last row misses the goal of the normal stall plus the outage plus 5 s, and of 1.2 times the bytes, although the traced file stayed in epoch 1. The likely cause is that a late server
+The last two rows miss their goals of about 16 and 27 s, on busy processors. In the first of them, a client's report also made a file leave one healthy server.
+The restart misses the goal of the normal stall plus the outage plus 5 s, and of 1.2 times the bytes, although the traced file stayed in epoch 1. The likely cause is that a late server
 copies the batches that the clients are also repeating. Those are most of so small a checkpoint. Not tried: postponing that sync while clients wait for the server.
 
 `outage_test.cpp`, with 200 simulated servers and an undisturbed stall of 2.0 s:
@@ -80,5 +83,6 @@ copies the batches that the clients are also repeating. Those are most of so sma
 | `test_file_leaves_two_servers_behind_slow_links` | [Fixed](bugs/two-slow-servers.md); no longer an expected failure |
 | `test_client_that_reaches_three_of_eight_servers_saves_a_file` | Still open |
 | `test_restart_moves_no_replica` | New. It failed in one of 16 runs, at a load average of 165, with one extra epoch. The log was lost. |
+| `test_restart_during_a_stalled_merge_blocks_no_commit` | Unchanged. One case failed once under load, after four rollbacks of its merge. The cause is unknown. |
 | The rows about hung disks, drains and replacement space | Not examined |
 | `RebalanceCancelsNamesAndRetriesStalledMoves` | Changed: only the new server's copies stall. With all stalled, some placements had a second move under way at the check. |
