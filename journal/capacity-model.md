@@ -46,11 +46,11 @@ Besides that fix, a write now waits at most 20 s for a move that copies nothing,
 | --- | --- |
 | `test_available_space_with_one_mirror_fits` | Fixed; its mark is removed |
 | `test_available_space_of_many_disks_fits_with_large_writes` | Fixed through mounts, where `df` exists; it now writes all of the space, not two thirds. The early `ENOSPC` of a large library call is still open, as `test_large_library_writes_get_the_available_space_of_many_disks`. |
-| `test_df_shows_all_the_space_of_two_disks` | Specified: `df` is a lower bound. Deleted. |
+| `test_df_shows_all_the_space_of_two_disks` | Still open, as `test_df_shows_nearly_all_the_space_of_several_disks`: `df` is a lower bound. |
 | `test_fallocate_fails_or_reserves_the_space` | Specified: the range must fit now, and nothing is reserved. `test_space_queries.py` replaces it. |
 | `test_file_with_one_stripe_survives_a_server_failure_on_a_full_cluster`, `test_write_that_returns_keeps_its_space_against_other_programs`, `test_file_at_70_percent_of_the_capacity_can_be_rewritten` | Still open; see [the entry](bugs/limits-of-space-grants.md) |
 
 | Changed test | Reason |
 | --- | --- |
-| `test_default_file_gets_the_available_space`, `test_wide_file_gets_the_available_space` | The least `df` on two and four disks falls from 236 and 232 MiB to 232 and 224, by the margin. The wide file still writes 240 MiB. |
+| `test_default_file_gets_the_available_space`, `test_wide_file_gets_the_available_space` | The least `df` on two and four disks falls from 236 and 232 MiB to 232 and 224, by the margin. The wide file still writes 240 MiB, and the earlier limits are that expected failure. |
 | `SpaceTest.SpaceOfCrashedClientReturns` | Its last write may take a lease and the reclamation longer: a silent client now keeps its space until a write has waited a lease for it |

@@ -42,6 +42,14 @@ def test_wide_file_gets_the_available_space(
                        striping={"stripe_count": stripe_count}) is None
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="df subtracts an upper bound of the overhead, and 2 MiB for each disk")
+@pytest.mark.parametrize("sizes_mib, min_available_mib", [([128, 128], 236), ([64] * 4, 232)])
+def test_df_shows_nearly_all_the_space_of_several_disks(
+        start_disk_cluster: StartCluster, sizes_mib: list[int], min_available_mib: int) -> None:
+    assert get_available_mib(start_disk_cluster(4, sizes_mib)) >= min_available_mib
+
+
 @pytest.mark.parametrize("stripe_count", [4, 128, 256])
 def test_stopped_client_does_not_block_a_wide_file_in_an_empty_cluster(
         start_disk_cluster: StartCluster, stripe_count: int) -> None:
