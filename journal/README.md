@@ -177,7 +177,7 @@ Open:
 - [Three cases that space grants do not cover (open)](bugs/limits-of-space-grants.md)
 - [A modified client passes a byte quota (superseded)](bugs/modified-client-passes-quota.md)
 - [An ompio read after `umount -f` succeeds without data (open)](bugs/ompio-forced-unmount.md)
-- [A data server without a running peer clock accepts an expired ticket (a stated limit)](bugs/peer-clock-limits.md)
+- [A data server without a running peer clock accepts an expired ticket (open)](bugs/peer-clock-limits.md)
 - [The replacement of a hung disk was not used (open)](bugs/replacement-of-hung-disk-unused.md)
 - [After a restart, a reassigned copy can return to its full disk and stall (open)](bugs/restart-during-reassigned-copy.md)
 - [A node acts on a stopped clock until its next message (fixed, with limits)](bugs/stopped-clocks.md)

@@ -50,7 +50,7 @@ for the next heartbeat entry. Data servers ask only while four peers are silent,
 | --- | --- |
 | `test_write_after_a_clock_stop_and_a_restart_of_the_standbys_too_wins_or_fails` | Fixed |
 | `test_deposed_metadata_server_validates_no_expired_ticket` | Fixed |
-| `test_data_server_without_a_peer_clock_refuses_an_expired_ticket` | With peers of an earlier release: fixed, they are refused. With a peer whose clock stopped too: a [stated limit](../docs/guarantees.md#clocks). Both clocks and all messages equal those of a failover, in which I/O must continue. |
+| `test_data_server_without_a_peer_clock_refuses_an_expired_ticket` | With peers of an earlier release: fixed, they are refused. With a peer whose clock stopped too: still open, and a [stated limit](../docs/guarantees.md#clocks). Both clocks and all messages equal those of a failover, in which I/O must continue. |
 | Small reads on saturated links | Remains only without trusted clocks |
 
 ## Tests
@@ -58,7 +58,7 @@ for the next heartbeat entry. Data servers ask only while four peers are silent,
 | Test | Change and reason |
 | --- | --- |
 | The first two rows' tests | No longer expected failures |
-| The third row's test | Its `stopped` case was an expected failure. It now asserts the stated limit: a refusal after one lease, and no commit. Its case with an earlier release is deleted. |
+| The third row's test | Its `stopped` case keeps its timing, and is now a strict expected failure. A first version made it pass by waiting one more lease; that check is now a test of its own. Its case with an earlier release is deleted. |
 | The tests with a stoppable clock | They set `trust_clock = false`, so that they also hold on physical machines |
 | `ReadsOfAFileWithoutWritersNeedNoMetadataServer` | Restored, with a trusted clock. The manual had promised it for every client, which was false. |
 | `ScriptedMetadataServer` | It answers READCLOCKS. The client tests had passed as a cluster of an earlier release, whose stamps stayed unverified. |

@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -13,10 +13,14 @@ from support.cluster import Cluster
 from support.processes import pause_process, wait_until
 from support.protocol import ManualSession, Protocol
 
+UNVERIFIED_EXPIRY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no reachable clock shows the pause")
 
-@pytest.mark.parametrize("peer_kind", ["running", "stopped"])
-def test_data_server_without_a_peer_clock_refuses_an_expired_ticket(
-        start_cluster: Callable[..., Cluster], work_directory: Path, peer_kind: str) -> None:
+
+@contextlib.contextmanager
+def resume_after_expiry(start_cluster: Callable[..., Cluster], work_directory: Path,
+                        peer_kind: str) -> Iterator[tuple[Callable[[], None], Callable[[], None]]]:
+    """ds0 has resumed, cut off from mds0. Yields functions that read and commit with the ticket."""
     cluster = start_cluster(
         data_servers=2, metadata_servers=1, is_partitionable=True, lease="10s",
         trust_clock="false")
@@ -41,10 +45,23 @@ def test_data_server_without_a_peer_clock_refuses_an_expired_ticket(
             partition.enter_context(cluster.firewall.partition(paused_nodes, ["mds0"]))
             wait_until(lambda: int(protocol.call_metadata_server("Probe", {})["time"]) > expiry,
                        "the ticket expires")
-        # Clocks that have stopped together confirm each other, until the ticket expires on them.
-        if peer_kind == "stopped":
-            time.sleep(10)
-        with pytest.raises(ClientError):
-            protocol.send_read(address, layout["ticket"])
-        with pytest.raises(ClientError):
-            session.commit_transaction(commit_request)
+        yield (lambda: protocol.send_read(address, layout["ticket"]),
+               lambda: session.commit_transaction(commit_request))
+
+
+@pytest.mark.parametrize("peer_kind", ["running", pytest.param("stopped", marks=UNVERIFIED_EXPIRY)])
+def test_data_server_without_a_peer_clock_refuses_an_expired_ticket(
+        start_cluster: Callable[..., Cluster], work_directory: Path, peer_kind: str) -> None:
+    with resume_after_expiry(start_cluster, work_directory, peer_kind) as (send_read, _):
+        with contextlib.suppress(ClientError):
+            send_read()
+            raise AssertionError("ds0 has accepted the expired ticket")
+
+
+def test_clocks_that_stop_together_allow_no_commit_and_no_read_after_one_lease(
+        start_cluster: Callable[..., Cluster], work_directory: Path) -> None:
+    with resume_after_expiry(start_cluster, work_directory, "stopped") as (send_read, commit):
+        time.sleep(10)
+        for send_request in (send_read, commit):
+            with pytest.raises(ClientError):
+                send_request()
