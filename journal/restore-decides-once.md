@@ -54,7 +54,7 @@ A model that had not written the code found these defects on running clusters. `
 | Defect | Fix |
 | --- | --- |
 | A mount that survived the restore kept its view, whose change count was above the backup's, and read old bytes | A restore advances the change counts |
-| After a wrong backup, a repair removed the replicas that alone had the batches of a later commit | Surplus replicas with fewer uncommitted batches are the ones that are retired |
+| After a wrong backup, a repair removed the replicas that alone had the batches of a later commit | Every replica of the best version with fewer uncommitted batches is retired |
 | A paused archiver appended the records of a new cluster, whose journal had the same id 0 | Each new leader starts a new file, after the check of the cluster id |
 | A recovered file returned older bytes for lost writes, for a stale stripe, and for a commit that only some stripes had saved | `may_mix_versions`: all of it gives `EIO` until `accept-loss` |
 | A replica with only an abort record outranked the data of an earlier history | A replica that never had data loses |
