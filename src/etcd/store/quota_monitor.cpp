@@ -86,6 +86,8 @@ Task<> QuotaMonitor::poll_members() {
     for (Member& member : members_) member.forced_defragment_time.reset();
   }
   usage_ = {quota_bytes.value_or(usage_.capacity_bytes), used_bytes.value_or(usage_.used_bytes)};
+  // etcd reports what the recovery from an alarm has freed only after later writes.
+  if (has_space_alarm()) used_byte_samples_.fill(0);
   used_byte_samples_.at(poll_count_++ % used_byte_samples_.size()) = usage_.used_bytes;
   usage_.recent_bytes = usage_.used_bytes - std::ranges::min(used_byte_samples_);
 }
