@@ -8,6 +8,9 @@ namespace {
 // The hold for a repeated read is this long, plus a multiple of the duration of the last attempt.
 constexpr Duration kMinHoldDuration = 100ms;
 constexpr int kHoldToAttemptRatio = 4;
+// A revocation can overtake the reply that grants a hold, so one conflict under a hold proves
+// little.
+constexpr int kMinHeldAttemptCount = 3;
 
 // True if one READ has supplied the result, which the file size has not shortened.
 bool is_single_full_read(const Layout& layout, std::span<const ReadPiece> pieces,
@@ -27,12 +30,13 @@ Task<Result<uint64_t>> read_atomically(Layout& layout, std::span<const ReadPiece
   Runtime& runtime = layout.get_runtime();
   std::optional<LocalTime> first_conflict_time;
   std::optional<Layout::ViewHold> hold;
+  int held_attempt_count = 0;
   while (true) {
     const uint64_t change_count = view.get_change_count();
     const uint64_t epoch = layout.get_epoch();
     const LocalTime start_time = runtime.get_time();
     CO_ASSIGN_OR_RETURN(const uint64_t byte_count, co_await read());
-    const bool was_held = hold.has_value();
+    if (hold) ++held_attempt_count;
     hold.reset();
     // A truncate changes the epoch. A READ after it finds zeros where the earlier view has data.
     if ((view.get_change_count() == change_count && !view.has_observed_later_version()) ||
@@ -43,7 +47,7 @@ Task<Result<uint64_t>> read_atomically(Layout& layout, std::span<const ReadPiece
     if (!first_conflict_time) {
       first_conflict_time = now;
       CO_RETURN_IF_ERROR(co_await layout.refresh());
-    } else if (!was_held || layout.waits_through_outages() ||
+    } else if (held_attempt_count < kMinHeldAttemptCount || layout.waits_through_outages() ||
                now - *first_conflict_time < layout.get_operation_timeout()) {
       CO_RETURN_IF_ERROR(
           co_await layout.refresh(kMinHoldDuration + kHoldToAttemptRatio * (now - start_time)));
