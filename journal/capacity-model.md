@@ -53,4 +53,5 @@ Besides that fix, a write now waits at most 20 s for a move that copies nothing,
 | Changed test | Reason |
 | --- | --- |
 | `test_default_file_gets_the_available_space`, `test_wide_file_gets_the_available_space` | The least `df` on two and four disks falls from 236 and 232 MiB to 232 and 224, by the margin. The wide file still writes 240 MiB, and the earlier limits are that expected failure. |
+| `test_capacity_is_counted_once_and_can_be_filled` | `df` shows 113 of 128 MiB. The minimum of 120 MiB is now the expected failure `test_df_shows_nearly_all_the_space_of_unequal_disks`; as many bytes as before must fit. |
 | `SpaceTest.SpaceOfCrashedClientReturns` | Its last write may take a lease and the reclamation longer: a silent client now keeps its space until a write has waited a lease for it |
