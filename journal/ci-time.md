@@ -53,3 +53,19 @@ One run of all system tests, with 16 workers at that load, showed no failure fro
 - A shell makes background jobs ignore `SIGINT`, and the sanitizer pass is now such a job, so `.ci/run` resets it. Under `nohup`,
   `test_put_that_is_interrupted_without_input` fails for `SIGHUP` in the same way.
 - The links to tmpfs first broke every partitionable cluster, whose harness took them for existing nodes.
+
+## Whole runs
+
+| Commit | Workers | System tests | Result |
+| --- | --- | --- | --- |
+| 66a7fd0 | 39 | About 13 minutes, then one test hung on a mount | Each test now has a timeout |
+| 8e5dcba | 39 | 12.9 minutes | The longest tests now start together. The load average passed 400, while the host took up to 11% of the processors. One history needed 600 s in place of 217 s, and four tests failed by their timing |
+
+The processors are the limit, so more workers only delay each test, and starve the sanitizer build. The default is 28.
+
+| Failure | Cause |
+| --- | --- |
+| `ENOSPC` just after etcd's alarm had ended | The samples of etcd's size from during the alarm counted as lasting use. Fixed |
+| A restart moved replicas | See [outages and racks](outages-and-racks.md) |
+| `ETIMEDOUT` for a long read under commits | By reading, a revocation can overtake the reply that grants a hold. A read now gets three held attempts. The race was not reproduced |
+| The metrics server closed a connection without a reply | Probably its request timeout of 500 ms. Not changed |
