@@ -393,6 +393,27 @@ TEST_F(RepairTest, RebalanceCancelsNamesAndRetriesStalledMoves) {
               2);
 }
 
+// A second plan may move replicas among the old servers, and then has a stall timeout of its own.
+TEST_F(RepairTest, RebalanceCancelsNamesAndRetriesMovesIfAllCopiesStall) {
+  for (int index = 0; index < 40; ++index) write_file(fmt::format("/{}", index), 60 * kMiB);
+  FakeDataServer& target = add_data_server();
+  target.start_process();
+  wait_for_data_servers();
+  set_copies_finishing(false);
+  get_value(operator_->call<pb::Rebalance>());
+  simulator_.run_for(15s);
+  EXPECT_EQ(get_server_status(target).replica_count(), 0);
+  EXPECT_THAT(get_server_status(target).problem(), HasSubstr("stalled"));
+  simulator_.run_for(10s);
+  EXPECT_EQ(get_status().syncing_replica_count(), 0);
+  EXPECT_THAT(get_status().rebalance_problem(), HasSubstr(get_server_status(target).name()));
+  set_copies_finishing(true);
+  simulator_.run_for(15s);
+  EXPECT_FALSE(get_status().is_rebalancing());
+  EXPECT_NEAR(get_server_status(target).replica_count(), get_server_status(victim_).replica_count(),
+              2);
+}
+
 TEST_F(RepairTest, DrainBoundsItsCopiesKeepsSourcesAndResumesAfterFailover) {
   for (int index = 0; index < 40; ++index) write_file(fmt::format("/{}", index));
   set_copies_finishing(false);
