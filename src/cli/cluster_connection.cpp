@@ -76,6 +76,14 @@ Result<admin::AdminClient*> ClusterConnection::get_admin_client() {
   return admin_client_.get();
 }
 
+Result<admin::AdminClient*> ClusterConnection::get_unchecked_admin_client() {
+  if (!admin_client_) {
+    ASSIGN_OR_RETURN(auto* context, get_context());
+    admin_client_ = std::make_unique<admin::AdminClient>(*context);
+  }
+  return admin_client_.get();
+}
+
 void set_cluster_action(CLI::App& command, ClusterAction action) {
   struct CommonOptions {
     std::string config_path;

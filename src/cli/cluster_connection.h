@@ -31,7 +31,10 @@ class ClusterConnection {
   void act_as_superuser() { acts_as_superuser_ = true; }
   Result<const client::ClientConfig*> get_config();
   Result<admin::BlockingSession*> get_session();
+  // Fails after a few seconds if no metadata server is active.
   Result<admin::AdminClient*> get_admin_client();
+  // Skips that check, so that the first call too waits for a takeover, up to operation_timeout.
+  Result<admin::AdminClient*> get_unchecked_admin_client();
 
   [[nodiscard]] bool is_json() const { return is_json_; }
   void print_result(const Json& result) const { cli::print_result(result, is_json_); }

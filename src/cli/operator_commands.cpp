@@ -54,7 +54,7 @@ Status recall_layouts(ClusterConnection& cluster, const OperatorOptions& options
     *request.mutable_range() =
         encode_range({offset, offset + std::min(length, kMaxFileSize - offset)});
   }
-  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_unchecked_admin_client());
   if (!options.client.empty()) {
     ASSIGN_OR_RETURN(const ClientId client_id, find_client(*admin_client, options.client));
     request.set_client_id(client_id);
@@ -70,7 +70,7 @@ Status recall_layouts(ClusterConnection& cluster, const OperatorOptions& options
 }
 
 Status evict_client(ClusterConnection& cluster, const OperatorOptions& options) {
-  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_unchecked_admin_client());
   ASSIGN_OR_RETURN(const ClientId client_id, find_client(*admin_client, options.subject));
   pb::Evict::Request request;
   request.set_client_id(client_id);
@@ -136,7 +136,7 @@ pb::DataServerStatus find_server(const ClusterStatus& status, const std::string&
 
 template <bool kIsDraining>
 Status set_draining(ClusterConnection& cluster, const OperatorOptions& options) {
-  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_unchecked_admin_client());
   pb::SetDraining::Request request;
   request.set_server_name(options.subject);
   request.set_is_draining(kIsDraining);
@@ -163,7 +163,7 @@ Status set_draining(ClusterConnection& cluster, const OperatorOptions& options) 
 }
 
 Status remove_server(ClusterConnection& cluster, const OperatorOptions& options) {
-  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_unchecked_admin_client());
   pb::RemoveServer::Request request;
   request.set_server_name(options.subject);
   RETURN_IF_ERROR(admin_client->call<pb::RemoveServer>(request));
@@ -172,7 +172,7 @@ Status remove_server(ClusterConnection& cluster, const OperatorOptions& options)
 }
 
 Status set_maintenance(ClusterConnection& cluster, const OperatorOptions& options) {
-  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_unchecked_admin_client());
   pb::SetMaintenance::Request request;
   request.set_server_name(options.subject);
   request.set_duration_ns(options.duration.count());
@@ -183,7 +183,7 @@ Status set_maintenance(ClusterConnection& cluster, const OperatorOptions& option
 }
 
 Status rebalance_cluster(ClusterConnection& cluster, const OperatorOptions& options) {
-  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_unchecked_admin_client());
   pb::Rebalance::Request request;
   if (options.has_rate) request.set_copy_bytes_per_second(options.rate);
   RETURN_IF_ERROR(admin_client->call<pb::Rebalance>(request));
@@ -232,7 +232,7 @@ struct ScrubTotals {
 };
 
 Status scrub_cluster(ClusterConnection& cluster, const OperatorOptions& options) {
-  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
+  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_unchecked_admin_client());
   pb::StartScrub::Request request;
   request.set_bytes_per_second(options.rate);
   ASSIGN_OR_RETURN(const auto reply, admin_client->call<pb::StartScrub>(request));

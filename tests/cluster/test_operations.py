@@ -40,6 +40,19 @@ def test_overwrites_during_a_migration_are_kept(cluster):
     assert_drained(files, "ds1")
 
 
+def test_operator_commands_that_start_during_an_outage_wait_for_the_takeover(cluster):
+    """The outage outlasts the 10 s after which `status` fails."""
+    nodes = cluster.list_nodes("mds")
+    cluster.kill_nodes(*nodes)
+    commands = [cluster.start_command(*arguments) for arguments in (
+        ["rebalance", "--wait"], ["scrub", "--wait"], ["undrain", "ds0"],
+        ["maintenance", "ds1", "--duration", "0s"])]
+    assert "no active metadata server" in cluster.run_command("status", check=False).stderr
+    time.sleep(2)
+    cluster.start_nodes(nodes)
+    assert [command.wait(60) for command in commands] == [0] * len(commands)
+
+
 def test_drain_resumes_after_a_failover(cluster):
     files = ExpectedFiles(cluster).write_files()
     cluster.run_command("drain", "ds1", "--rate=1M")
