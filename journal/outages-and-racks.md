@@ -29,6 +29,7 @@ The undisturbed stall was 12 to 14 s.
 | --- | --- | --- |
 | How to await servers | Keep them `Connecting` | That state also blocks a replacement under the same name, key changes and rebalances |
 | When a return has ended | A fixed time after the last return | 200 servers in 20 s are 0.1 s apart, and 6 are 3 s apart. Twice the longest interval fits both. |
+| The same | Only twice the longest interval | On a busy machine, 15 servers returned within 3.5 s and the last 1.95 s later. The outage had ended after 1.5 s, which cost 4 and 6 epochs. The wait now also lasts as long as the returns so far, which at most doubles the wait for them if a server is dead. |
 | Restarted mirrors | Let the first sync, and merge all in one epoch | That epoch repeats every batch in the clients' windows. Deferring the sync uses an existing path and needs no epoch. |
 | Which servers of a rack are unreachable | The client probes its silent links | A window of 4 MiB has four to eight of them |
 | Stalled connections | `TCP_USER_TIMEOUT` of seconds; `TCP_RTO_MAX_MS` | The first would reset the connections of a congested client, and misses lost replies. The second needs Linux 6.15. Neither was built. |
@@ -82,7 +83,8 @@ copies the batches that the clients are also repeating. Those are most of so sma
 | --- | --- |
 | `test_file_leaves_two_servers_behind_slow_links` | [Fixed](bugs/two-slow-servers.md); no longer an expected failure |
 | `test_client_that_reaches_three_of_eight_servers_saves_a_file` | Still open |
-| `test_restart_moves_no_replica` | New. It failed in one of 16 runs, at a load average of 165, with one extra epoch. The log was lost. |
-| `test_restart_during_a_stalled_merge_blocks_no_commit` | Unchanged. One case failed once under load, after four rollbacks of its merge. The cause is unknown. |
+| `test_restart_moves_no_replica` | New. It failed in one of 16 runs, at a load average of 165, with one extra epoch. The log was lost. A second failure showed the late server described under Options. |
+| `test_restart_during_a_stalled_merge_blocks_no_commit` | Unchanged. One case failed once under load, after four rollbacks of its merge. Probably fixed, but the timeout was not reproduced: its log has two finished replicas that counted as stalled while their merge was postponed. Without `is_awaiting_merge`, 3 of 3 runs with a later `close` logged the same two stalls, and passed; with it, 0 of 4 did. |
 | The rows about hung disks, drains and replacement space | Not examined |
-| `RebalanceCancelsNamesAndRetriesStalledMoves` | Changed: only the new server's copies stall. With all stalled, some placements had a second move under way at the check. |
+| `RebalanceCancelsNamesAndRetriesStalledMoves` | Changed: only the new server's copies stall. With all stalled, some placements had a second move under way at the check. That fault is narrower, so `RebalanceCancelsNamesAndRetriesMovesIfAllCopiesStall` keeps the earlier one. |
+| `test_network_outage_moves_no_replica` | Failed once: two servers returned 11.4 s after the others, 30 s after the start of the outage. |

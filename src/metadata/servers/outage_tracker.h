@@ -9,7 +9,8 @@ namespace leasefs::metadata {
 
 // An outage starts when most servers of the group are absent. They return one by one, and a
 // placement change for each would cost an epoch. So the outage lasts until all are back, or until
-// no further one has returned for twice the longest interval between two returns.
+// no further one has returned for as long as the returns have taken so far, and for twice the
+// longest interval between two of them.
 class OutageTracker {
  public:
   struct Timeouts {
@@ -35,7 +36,7 @@ class OutageTracker {
   size_t max_absent_count_ = 0;
   // Only a new minimum counts as a return, so that a flapping server does not prolong the outage.
   size_t min_absent_count_ = 0;
-  LocalTime start_time_;
+  LocalTime start_time_;  // Of the absence, and after the first return, of the returns.
   std::optional<LocalTime> last_return_time_;
   Duration longest_return_interval_{};
 };

@@ -37,6 +37,13 @@ TEST_F(OutageTrackerTest, AwaitsTheNextServerForTwiceTheLongestInterval) {
   EXPECT_FALSE(advance_time(1s, 1));
 }
 
+TEST_F(OutageTrackerTest, AwaitsTheLastServerForAsLongAsTheOthersTookToReturn) {
+  advance_time(1min, 9);
+  for (size_t absent_count = 8; absent_count > 0; --absent_count) advance_time(500ms, absent_count);
+  EXPECT_TRUE(advance_time(3900ms, 1));
+  EXPECT_FALSE(advance_time(100ms, 1));
+}
+
 TEST_F(OutageTrackerTest, FlappingServerDoesNotProlongIt) {
   advance_time(1s, 1);
   for (int cycle = 0; cycle < 3; ++cycle) {
