@@ -84,7 +84,7 @@ copies the batches that the clients are also repeating. Those are most of so sma
 | `test_file_leaves_two_servers_behind_slow_links` | [Fixed](bugs/two-slow-servers.md); no longer an expected failure |
 | `test_client_that_reaches_three_of_eight_servers_saves_a_file` | Still open |
 | `test_restart_moves_no_replica` | New. It failed in one of 16 runs, at a load average of 165, with one extra epoch. The log was lost. A second failure showed the late server described under Options. |
-| `test_restart_during_a_stalled_merge_blocks_no_commit` | Unchanged. One case failed once under load, after four rollbacks of its merge. Probably fixed, but the timeout was not reproduced: its log has two finished replicas that counted as stalled while their merge was postponed. Without `is_awaiting_merge`, 3 of 3 runs with a later `close` logged the same two stalls, and passed; with it, 0 of 4 did. |
+| `test_restart_during_a_stalled_merge_blocks_no_commit` | Unchanged. One case failed once under load, after four rollbacks of its merge. Fixed by `is_awaiting_merge`: finished replicas counted as stalled while their merge was postponed, and were rejected. Without it, 4 of 4 traced runs logged these stalls, and one repeated the whole failure. With it, none of 4 logged them, and 23 runs passed. |
 | The rows about hung disks, drains and replacement space | Not examined |
 | `RebalanceCancelsNamesAndRetriesStalledMoves` | Changed: only the new server's copies stall. With all stalled, some placements had a second move under way at the check. That fault is narrower, so `RebalanceCancelsNamesAndRetriesMovesIfAllCopiesStall` keeps the earlier one. |
-| `test_network_outage_moves_no_replica` | Failed once: two servers returned 11.4 s after the others, 30 s after the start of the outage. |
+| `test_network_outage_moves_no_replica` | Failed once: two servers returned 11.4 s after the others, 30 s after the start of the outage. The cause is unknown; the time fits TCP's backoff. |
