@@ -63,6 +63,49 @@ copies the batches that the clients are also repeating. Those are most of so sma
 | 10, 25, 33% of the servers lose power | 3.1, 3.9, 5.3 s | 1 |
 | A server pauses 1 s in 1.5, with links that need 6 s | 8.6 s | 1 |
 
+## Results on an idle machine
+
+Commits 071fcf7 (old) and 10bf348 (new) ran alternately, three times each, with the new commit's tool. The virtual machine had 32 AMD EPYC cores,
+128 GiB and Linux 6.18, and the data was on tmpfs. 200 ranks wrote 2,000 MiB of incompressible data through 20 mounts. The links need 10 s, or 11.1 s without one rack.
+All 33 runs succeeded, with every byte verified. Commit 10bf348 precedes the longer wait for the last server of an outage.
+
+```sh
+LEASEFS_BINARY=CHECKOUT/build/release/bin/leasefs tools/link_limited_stall.py --servers 200 --racks 10 \
+  --link-mib-s 2 --seconds 10 --clients 200 --client-machines 10 --client-link-mib-s 1000 --mounts 2 FLAGS
+```
+
+Stalls are in seconds, in the order of the runs. Goals that add to the normal stall use the new commit's median for segmented, 15.99 s. A dash means not run.
+
+| `FLAGS` | Old | New | Goal | Outcome |
+| --- | --- | --- | --- | --- |
+| None (segmented) | 15.80, 15.74, 16.18 | 15.36, 16.20, 15.99 | Under 2% slower | The median is 1.2% higher, but the new runs span 5% |
+| `--pattern strided` | - | 11.88, 11.84, 11.33 | No false alarm | Met |
+| `--pattern grid` | - | 11.78, 11.87, 11.85 | No false alarm | Met |
+| `--event network-outage` (10 s) | 27.58, 29.31, 28.27 | 27.44, 27.76, 27.80 | 31.0; 1.2 times the bytes | Met |
+| `--event restart-all` (10 s) | - | 27.30, 27.16, 27.12 | 31.0; 1.2 times the bytes | Stall met; bytes missed in two runs |
+| `--event unreachable-rack --at 0.3` (1 of 10 client machines) | - | 23.62, 18.88, 21.72 | 31.0 | Met |
+| `--event rack-loss` | 18.35, 19.09, 18.25 | 17.93, 19.31, 18.31 | 1.15 × 11.1 + 3 = 15.8 | Missed |
+| `--event slow-rack --at 0.1` | - | 24.97, 24.93, 25.34 | 11.1 + 5 = 16.1 | Missed |
+
+The received bytes are `mean_server_load`, a multiple of the checkpoint's that includes packet headers. The last column counts messages in the metadata servers' logs.
+No run logged a slow server or an expiry.
+
+| Case | Bytes, old | Bytes, new | Servers down, or reported as unreachable |
+| --- | --- | --- | --- |
+| Segmented | 1.015 in each run | 1.015 in each run | None |
+| Strided; grid | - | 1.024 to 1.025 | None |
+| Network outage | 1.083, 1.130, 1.119 | 1.098, 1.127, 1.132 | Old: 18, 16 and 14 reports. New: none |
+| Restart of everything | - | 1.253, 1.287, 1.167 | None |
+| Unreachable rack | - | 1.118, 1.128, 1.117 | 1 report in each run |
+| Rack loss | 1.129, 1.126, 1.114 | 1.110, 1.108, 1.110 | 20 down in each run of both commits |
+| Slow rack | - | 1.085, 1.101, 1.109 | 1, 1 and 4 reports |
+
+- **These runs show no gain in the stall.** The old commit also meets the goal for the network outage here, and equals the new one after the loss of a rack.
+  Its 102 s came from another script, with 100 to 400 clients and 10 cores of a shared machine. Which difference matters was not examined.
+- The undisturbed segmented checkpoint takes 1.6 times what the links need on both commits, and so misses the last two goals without any fault. The cause was not examined.
+  Against that stall, the loss of a rack adds 1.9 to 3.3 s, and a slow rack adds 8.9 to 9.4 s.
+- Not measured: a rack that no client reaches, the loss of more than 10% of the servers, and a server that pauses.
+
 ## Wrong guesses and failures
 
 - The first version pulled the late servers of a rack into the first verdict. If some connections are reset and others go silent, that gave two epochs, and a shutdown over
