@@ -126,6 +126,7 @@ No run logged a slow server or an expiry.
 | --- | --- |
 | `test_file_leaves_two_servers_behind_slow_links` | [Fixed](bugs/two-slow-servers.md); no longer an expected failure |
 | `test_client_that_reaches_three_of_eight_servers_saves_a_file` | Still open |
+| `test_network_outage_moves_no_replica` | Open: it had further epochs in 2 of 4 runs under load, which is now an expected failure; the checkpoint must still verify. Once a server counted as slow at its return; skipping `detect_slowness` during an outage is left to try. Once two servers returned 11.4 s late, perhaps from TCP's backoff. |
 | `test_restart_moves_no_replica` | New. It failed in one of 16 runs, at a load average of 165, with one extra epoch. The log was lost. A second failure showed the late server described under Options. |
 | `test_restart_during_a_stalled_merge_blocks_no_commit` | Unchanged. One case failed once under load, after four rollbacks of its merge. Fixed by `is_awaiting_merge`: finished replicas counted as stalled while their merge was postponed, and were rejected. Without it, 4 of 4 traced runs logged these stalls, and one repeated the whole failure. With it, none of 4 logged them, and 23 runs passed. |
 | The rows about hung disks, drains and replacement space | Not examined |

@@ -14,4 +14,6 @@ precedes the abort. The record outlives the report, so a repeated one gets the s
 
 Writes of handles that were opened before the abort are not collected. The mark then covers them, but they stay readable.
 
+The [two loss states](../two-loss-states.md) have replaced this: only a truncate to 0 cancels a late report (`test_late_mark_spares_only_an_emptied_file`).
+
 Cost: see there. Tests: `test_late_mark_spares_a_rewritten_file`, `test_late_mark_spares_truncated_bytes`, `IncompleteFileScenario.InterleavedRewriteSupersedesAnUnreportedLoss`.
