@@ -69,3 +69,5 @@ The processors are the limit, so more workers only delay each test, and starve t
 | A restart moved replicas | See [outages and racks](outages-and-racks.md) |
 | `ETIMEDOUT` for a long read under commits | By reading, a revocation can overtake the reply that grants a hold. A read now gets three held attempts. The race was not reproduced |
 | The metrics server closed a connection without a reply | Probably its request timeout of 500 ms. Not changed |
+
+Under the sanitizers, the shards of `scenario_test` take up to 15 minutes, probably for the outages of 200 servers. They are the longest step.

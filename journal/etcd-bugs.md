@@ -35,4 +35,4 @@ succeeds, so an operator's large deletion would never be freed. The options:
 | --- | --- |
 | Compact the latest revision only under the alarm | Exposes the trigger when members are most likely to be restarted |
 | One unlimited compaction batch, which is atomic | Blocks appends for the whole compaction. Not measured |
-| 100 empty keys, of which one is deleted after each other deletion | Chosen. If they run out, the remedy is a higher `quota`, as the log says |
+| 16 empty keys, of which one is deleted after each other deletion | Chosen; 100 exceeded the bound on the key count in `test_write_and_delete_cycles_leave_disk_memory_and_etcd_flat`. If they run out, the remedy is a higher `quota`, as the log says |

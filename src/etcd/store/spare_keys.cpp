@@ -6,8 +6,8 @@
 namespace leasefs::etcd {
 namespace {
 
-// etcd allows 128 operations in a transaction.
-constexpr uint64_t kSpareKeyCount = 100;
+// One alarm needs a key for each deletion by an operator, and a few for the servers' own.
+constexpr uint64_t kSpareKeyCount = 16;
 
 // Revision 0 is the latest one.
 Task<Result<api::GetRange::Reply>> list_spare_keys(EtcdClient& client, int64_t revision) {
