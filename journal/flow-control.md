@@ -1,7 +1,7 @@
 # One flow control, scheduled by the receiver
 
 Replaces the limits of [send-window.md](send-window.md) and [write-reservations.md](write-reservations.md). The rules
-are in [protocol.md](../docs/protocol.md#flow-control). "Old" is commit abdb37c. Every run was verified.
+are in [protocol.md](../docs/design/protocol.md#flow-control). "Old" is commit abdb37c. Every run was verified.
 
 ## Problem
 

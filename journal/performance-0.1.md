@@ -6,7 +6,7 @@ The figure that matters is the **stall** of a checkpoint: from creating its file
 header rewrite and rename, durable on two mirrors. Rates are MiB/s of user data, so servers write twice
 as much. Every run used default settings and verified every byte, except where stated and in the last section. Lists give all
 runs, in order.
-[benchmarks.md](../docs/benchmarks.md) describes the commands.
+[benchmarks.md](../docs/reference/benchmarks.md) describes the commands.
 
 ## Targets
 

@@ -76,7 +76,7 @@ Four checks demanded more than the promises do, and were corrected:
 
 ## Mutants
 
-[docs/testing.md](../docs/testing.md) has the current table. In the first run of 300 seeds each, two of
+[docs/design/testing.md](../docs/design/testing.md) has the current table. In the first run of 300 seeds each, two of
 the nine mutations were caught only by their scenarios:
 
 | Mutation | Why the seeds missed it | Change | Failing seeds afterwards |

@@ -8,7 +8,7 @@ exited with 0 at a quota and replaced the good checkpoint.
 
 ## Decision
 
-[docs/posix.md](../docs/posix.md#incomplete-files) has the rules, and [docs/protocol.md](../docs/protocol.md#lost-ranges) the messages. The environment alone says who is an MPI rank.
+[docs/reference/posix.md](../docs/reference/posix.md#incomplete-files) has the rules, and [docs/design/protocol.md](../docs/design/protocol.md#lost-ranges) the messages. The environment alone says who is an MPI rank.
 The replicas, which know every hole, stamp and writer, say which bytes are lost and whether a file is rewritten. The three commits add 2,372 lines to `src/` and remove 2,514, including the commands without a key.
 
 | Where the lost ranges are kept | Verdict |

@@ -1,6 +1,6 @@
 /*
- * Grant, recall, return, commit, fence, expiry and failover, as in docs/protocol.md, for one byte
- * range of one file, two clients and one data server (DS).
+ * Grant, recall, return, commit, fence, expiry and failover, as in docs/design/protocol.md,
+ * for one byte range of one file, two clients and one data server (DS).
  *
  * Every action is one atomic step that may run whenever its guard holds, so any delay, pause or
  * partition is a schedule in which some actions do not run. Time is a set of countdowns that

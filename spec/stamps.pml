@@ -1,5 +1,6 @@
 /*
- * The order of writes with stamp leases, as in docs/protocol.md, for one byte and two clients.
+ * The order of writes with stamp leases, as in docs/design/protocol.md,
+ * for one byte and two clients.
  *
  * Every action is one atomic step that may run whenever its guard holds. A reply takes effect with
  * its request, since a client that has not received it is one that does not use it yet. `latest`

@@ -8,7 +8,7 @@ file has every committed byte, but is incomplete until `accept-loss` if
 1. the stripe was also written after the backup, and the other mirror has reported that commit, or
 2. the file's first writer since the restore has not committed when the late server reports.
 
-`docs/metadata-format.md` promises no mark if the replica's later records change no byte, size or permission.
+`docs/design/metadata-format.md` promises no mark if the replica's later records change no byte, size or permission.
 
 **Cause.** In case 1, `is_replica_redundant` compares the replica with the backup instead of the version at the fork. In case 2,
 `process_inventory_entry` rejected the replica in the branch for a file that is not forked, which did not call that function.

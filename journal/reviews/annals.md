@@ -4,7 +4,7 @@ By an independent tester, a model. No committed byte was lost, and no read was w
 
 ## 1. `drain --wait` fails after a metadata outage, although nothing blocks the drain
 
-- Promise: docs/commands.md lets it fail only if the drain is blocked for five seconds, and docs/operations.md says that drains continue after a failover.
+- Promise: docs/reference/commands.md lets it fail only if the drain is blocked for five seconds, and docs/operations.md says that drains continue after a failover.
 - How it shows: a drain waits for `move_delay` of an open file, and no server has copied anything yet. All metadata servers are down for 6 s. The command then exits with
   `drain ds1 cannot proceed, with 9.0 MiB remaining: it is connecting`. The data server has kept running, the drain goes on, and a second command succeeds.
 - Cause: `wait_until_done` counts the time in which `get_status` blocks towards `kBlockedTimeout`, so one sample with a `problem` and unchanged counters ends it.
@@ -53,7 +53,7 @@ and bits are flipped on disks. The operator relies on `drain --wait`: it kills t
 These runs also had 4,246 saved parts of checkpoints, 102 drained servers, 741 ticket replays and 13,305 samples of `status`, at a load average of 50 to 240.
 Two runs reported something that the documents permit:
 
-- Run 3: a read saw a prefix of a library write that ran for 115 ms. docs/library.md allows that split from 100 ms on, and the checker does not.
+- Run 3: a read saw a prefix of a library write that ran for 115 ms. docs/reference/library.md allows that split from 100 ms on, and the checker does not.
 - Run 5: `fsck` listed two temporary files as incomplete. Their `close` had failed with `ETIMEDOUT`.
 
 The checkers detected 9 of 9 and 16 of 16 planted violations. One run of each of these earlier checks reported nothing: `history_recorder.py`, `timeline_recorder.py`,

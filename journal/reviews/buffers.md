@@ -2,7 +2,7 @@
 
 ## Strided patterns evict lost writes with exact stamps (regression)
 
-- Promise: docs/posix.md, Incomplete files: up to 128 separate lost overwrites give `EIO`.
+- Promise: docs/reference/posix.md, Incomplete files: up to 128 separate lost overwrites give `EIO`.
 - Symptom: a mount writes one byte, another mount commits 400 bytes, and the first overwrites 62 of
   them, in 31 pairs, and loses its lease. Reads of 14 lost bytes succeed (2 of 2 runs).
 - Cause, from the code of 56b67f9: `append_lost_writes` reports 63 ranges, 31 patterns and 62 runs.

@@ -33,7 +33,7 @@ By an independent tester, a model. No committed byte was lost. Causes come from 
 
 ## 4. An append and a write in one commit restore an unreported loss without a hole
 
-- Promise: docs/posix.md: after a rewrite, the state returns only "if a later write leaves a hole".
+- Promise: docs/reference/posix.md: after a rewrite, the state returns only "if a later write leaves a hole".
 - How it shows: a crashed writer's file is rewritten. One handle appends, writes directly behind that, and closes. The rename of the complete file gives `EIO`.
 - Cause: `rewritten_ranges` omits appends, so `continues_rewrite` takes the appended range for a hole. By reading, this predates 7de98a7.
 - Test: `test_append_and_write_in_one_commit_continue_a_rewrite`. Control: a sync between the two calls.

@@ -22,7 +22,7 @@ needs a fault. Each showed in 3 of 3 runs, and its control passed in 1 of 1; 828
 ### 3. entering_file_ignores_uncommitted_writes (broken promise; SP10, SP14). Also in 8280f62
 - Trigger: a writer has 7 MiB of returned, uncommitted writes under a limit of 8 MiB. A closed file of 7 MiB is renamed into the quota
   (`--chown`, 2 of 2: given to its user).
-- Expected: EDQUOT. Got: success, and 14 MiB used. None of the exceptions in docs/sharing.md applies.
+- Expected: EDQUOT. Got: success, and 14 MiB used. None of the exceptions in docs/reference/sharing.md applies.
 - Cause: src/metadata/quota/quota_checks.cpp:57 `check_transfer` counts only committed bytes, not grants. `undelete` uses the same check.
 - Fix: check against the bytes that are not granted, and start a round as GETSPACE does.
 

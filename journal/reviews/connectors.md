@@ -32,14 +32,14 @@ Tests: `tests/unit/api/test_process_scenarios.py` for the scenarios of `process_
 - Fix: fault the buffer in before the call is admitted, or document the restriction.
 
 ## 5. A library client's own rename commits nothing (the good file becomes empty; the documents disagree)
-- `own_rename_commits_nothing.py`: write, rename over the good file, crash. docs/posix.md says that a rename first has all writers commit;
+- `own_rename_commits_nothing.py`: write, rename over the good file, crash. docs/reference/posix.md says that a rename first has all writers commit;
   docs/guarantees.md names only a rename "by a mount or another client".
 - Cause: `flush_source_files` in `src/metadata/namespace/incomplete_file_service.cpp` skips the caller, because the library does not set `flushes_own_writers`.
 
 ## 6. The documented recovery ends in a refused rename (refusal; a regression)
-- `repeated_writes_cannot_be_renamed.py`: after `EIO`, the program repeats the writes since its last commit, as docs/library.md says. The file is complete, but
+- `repeated_writes_cannot_be_renamed.py`: after `EIO`, the program repeats the writes since its last commit, as docs/reference/library.md says. The file is complete, but
   its rename gives `EIO`, `leasefs_is_incomplete` gives 0, and the library has no `accept-loss`.
-- Cause: the library reports no lost ranges (`LossReporter::report_ranges`), so only a rewrite of the whole file ends the state, as docs/posix.md says.
+- Cause: the library reports no lost ranges (`LossReporter::report_ranges`), so only a rewrite of the whole file ends the state, as docs/reference/posix.md says.
 
 ## 7. The library shows a size that is taken back (wrong answer; B3, P3, P4)
 - `library_stat_shows_uncommitted_size.py`: `leasefs_stat` and another handle's `leasefs_fstat` give 4100, and 4 after an eviction.

@@ -4,7 +4,7 @@ By an independent tester, a model, on 46087ce.
 
 ## A restart during a reassigned copy leaves stripes degraded
 
-- **Promise.** docs/disks.md: an unfinished copy restarts on another disk if its own lacks the space.
+- **Promise.** docs/reference/disks.md: an unfinished copy restarts on another disk if its own lacks the space.
 - **How it shows.** After a restart of ds0, by SIGKILL or a clean stop, stripes are still degraded after 30 s. The old disk is full, and the new one has at least 77 MiB free.
 - **Cause.** See the [journal](../bugs/restart-during-reassigned-copy.md).
 - **Script.** `replace_disk.py kill 0 4 44`, also with `stop` or another seed: 5 of 14 runs.

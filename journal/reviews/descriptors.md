@@ -6,7 +6,7 @@ Each find repeated in every one of at least three runs.
 
 ## 1. Lost stores make the next lock holder's saved bytes unreadable
 
-- **Promise.** P1, P3; docs/posix.md: "Committed bytes stay readable, unless a lost write had overwritten them."
+- **Promise.** P1, P3; docs/reference/posix.md: "Committed bytes stay readable, unless a lost write had overwritten them."
 - **Trigger.** Mount A has a lock and stores in a mapping, and is evicted. Mount B takes the lock, rewrites the file in place, with the previous
   content in those pages, and syncs. A's write-back then fails. B's bytes give `EIO`: at A's stores from the second write-back request on, or at all of them
   if an append had recalled A's segment.
@@ -19,7 +19,7 @@ Each find repeated in every one of at least three runs.
 
 ## 2. A reopened handle clears another writer's unreported loss
 
-- **Promise.** Unchecked writes; docs/posix.md: only a rewrite "through descriptors that were opened afterwards" ends an unreported loss.
+- **Promise.** Unchecked writes; docs/reference/posix.md: only a rewrite "through descriptors that were opened afterwards" ends an unreported loss.
 - **Trigger.** Two clients have a file open. The one with the tail crashes. The other loses its lease too, with no uncommitted write, and then writes the head through its old descriptor.
   The file without its tail replaces a checkpoint. It also showed on mounts, with a pause in place of the eviction (one run). The known issue needs a later `open`.
 - **Cause.** `record_rewrite` compares layout ids, and `reopen_handle` gets a new one.
@@ -29,7 +29,7 @@ Each find repeated in every one of at least three runs.
 
 ## 3. A child with only a mapping is no holder
 
-- **Promise.** docs/posix.md, Mounting: a running program's file gets an unreported loss. The listed exceptions lack this case.
+- **Promise.** docs/reference/posix.md, Mounting: a running program's file gets an unreported loss. The listed exceptions lack this case.
 - **Trigger.** A child inherits a shared mapping and closes its descriptor. The opener exits, and `umount -f -l` follows within 2 s. The file of zeros replaces a checkpoint.
   So does that of a child with a descriptor whose main thread has exited (one run).
 - **Cause.** `DescriptorHolders` inspects only descriptors, and of a child only the main thread's. `may_have_writer` ignores mappings once `is_closed_by_exit` is set.
@@ -39,7 +39,7 @@ Each find repeated in every one of at least three runs.
 
 ## 4. Lost writes that two open handles repeat keep the rename refused
 
-- **Promise.** docs/posix.md: the loss ends when the same client has written every lost byte again, "through handles that it opened afterwards".
+- **Promise.** docs/reference/posix.md: the loss ends when the same client has written every lost byte again, "through handles that it opened afterwards".
 - **Trigger.** Two handles of that client are open at once, and each repeats one half.
 - **Cause.** `RepeatedWrites::add_loss` copies the remainder at the open, and `record_commit` overwrites the shared one with that copy.
 - **Control.** The second handle opens after the first one's close.

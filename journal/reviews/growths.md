@@ -7,7 +7,7 @@ that of 3 needs `make releases`. Each failed on its last assertion with `--runxf
 
 ### 1. isolated_writer_never_times_out.py (hang; CO38, `operation_timeout`). Regression, from 414cfa9
 - Trigger, default settings: a file's only writer loses all data servers (packets dropped), keeps the metadata server, writes 8 MiB and closes.
-- Expected: `ETIMEDOUT` after about 120 s (docs/protocol.md: calls wait "up to `operation_timeout`"). Got: **no return after 300 s**.
+- Expected: `ETIMEDOUT` after about 120 s (docs/design/protocol.md: calls wait "up to `operation_timeout`"). Got: **no return after 300 s**.
   The file's committed data keeps moving among healthy servers (placement epoch 58 or 59), although the client reaches no target.
 - Runs: 3 of 3 with 16 servers; 2 of 3 with 6 (the other failed at 131 s). With a timeout of 40 s: 85 s with 16 servers, 46 s with 6.
   The control (a second writer) and 8280f62 fail after 125 s with epoch 1, 2 of 2 each.
@@ -17,7 +17,7 @@ that of 3 needs `make releases`. Each failed on its last assertion with `--runxf
 
 ### 2. last_resort_ignores_narrow_write.py (broken promise, loss of returned writes with an error). 414cfa9 claims to fix it; 8280f62 fails too
 - Trigger, default settings: a sole writer reaches 3 of 8 servers (packets dropped), and writes to one stripe whose mirrors it cannot reach.
-- Expected: the file leaves those servers after 30 s (docs/guarantees.md, Limits; docs/protocol.md). Got: `ETIMEDOUT` after 125 s.
+- Expected: the file leaves those servers after 30 s (docs/guarantees.md, Limits; docs/design/protocol.md). Got: `ETIMEDOUT` after 125 s.
 - Runs: 3 of 3, and 5 of 5 in variants (4 KiB to 8 MiB, one-stripe files, 16 servers). The control (8 stripes written) passes after 43 s, as does
   a firewall that rejects instead of dropping; 1 of 1 each.
 - Cause: with at most two silent servers the client reports suspicions. Each report takes 1 s in `detect_isolation` and then holds `reported_servers_`

@@ -19,7 +19,7 @@ The tests are in `tests/cluster/test_interrupted_outages.py`. Causes come from r
 
 ### 3. roll_back_last_mirror (gap in 756d592 and 8f0bfb7; loss of returned writes with an error; CO30, CO35)
 - Trigger: the intact mirror stops 0.7 s before the other, which returns first with an old disk.
-- Got: the intact replica leaves the placement, `degraded_stripe_count` is 0, and `close` gives `EIO`. docs/protocol.md says that it stays.
+- Got: the intact replica leaves the placement, `degraded_stripe_count` is 0, and `close` gives `EIO`. docs/design/protocol.md says that it stays.
 - Runs: 1 of 1, and the test twice; a2f51fa too. `--control` and `--empty` pass.
 - Cause: the last replica in sync stays so at its restart (update_stream.cpp:229), so src/metadata/placement/replica_tracker.cpp:92 records no outage.
 

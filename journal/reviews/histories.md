@@ -51,7 +51,7 @@ All use unchanged programs and default timeouts. Causes come from reading the co
 - Cause: src/metadata/placement/copy_stall_detector.cpp:49 checks only written files.
 - Test: `test_repair_of_closed_files_leaves_an_isolated_target`.
 
-### 6. exchanged_addresses_lose_writes.py (loss of returned writes, with an error; docs/library.md, Errors: restarts "only delay calls")
+### 6. exchanged_addresses_lose_writes.py (loss of returned writes, with an error; docs/reference/library.md, Errors: restarts "only delay calls")
 - Trigger: the data servers restart with intact disks and each other's addresses, as under DHCP or a container scheduler, while a client writes.
 - Expected: `close` succeeds. Got: `EIO`, "no replica of stripe 0 has all 2 batches".
 - Runs: 6 of 10 rounds; control 0 of 5.

@@ -35,7 +35,7 @@ Causes come from reading the code; no fix was tried.
 ### 3. open_writer_ignores_new_quota.py (broken promise; SP10, SP11)
 - Trigger: no fault. An empty file that is open for writing on a mount is renamed into a directory with a limit of 1 MiB.
   All writes start after the rename has returned.
-- Expected: `EDQUOT` after 1 MiB. Got: 100 to 189 MiB are accepted and committed. docs/sharing.md exempts only writes that
+- Expected: `EDQUOT` after 1 MiB. Got: 100 to 189 MiB are accepted and committed. docs/reference/sharing.md exempts only writes that
   had returned before the file entered the quota. Any user can repeat it while the directory is below its limit.
 - Runs: 3 of 3 (9 of 9 files); control (2 s pause) 1 of 1 passed. `quota set` on an open file's directory (`--set`) held.
 - Cause: src/metadata/quota/quota_grants.cpp:80 only notes the layout as invalid. SPACERECALL is sent by the maintenance
@@ -47,7 +47,7 @@ Causes come from reading the code; no fix was tried.
 - Trigger: no fault. A 4 MiB file without holes is open for writing under a limit of 8 MiB. Another mount extends it with
   `truncate`. The writer then overwrites its first 4 MiB and syncs, up to 20 times. The first random history passed a limit
   in what is probably the same way.
-- Expected: usage of at most 8 MiB; docs/sharing.md allows more only if "the same commit also creates the hole" (X31 words
+- Expected: usage of at most 8 MiB; docs/reference/sharing.md allows more only if "the same commit also creates the hole" (X31 words
   this more widely). Got: 24 to 36 MiB are charged for 4 MiB of data; 84 MiB in a variant without `fsync`.
 - Runs: 3 of 3; control (open after the extension) 1 of 1 passed.
 - Cause: the client treats overwrites below `allocated_end` as free until the epoch changes
@@ -87,7 +87,7 @@ Causes come from reading the code; no fix was tried.
 - Trigger: no fault, default settings, a slow link (50 Mbit/s on loopback). A library client writes 64 MiB in pieces of
   256 KiB across 85 stripes. After the calls have returned, another client reads 4 bytes on a writable handle.
 - Expected: the read waits for the transfer, and `close` succeeds. Got: the holder, which renews its lease and is sending,
-  is revoked after 10 s, and `close` gives `EIO`. docs/protocol.md does state the deadline of one lease, but
+  is revoked after 10 s, and `close` gives `EIO`. docs/design/protocol.md does state the deadline of one lease, but
   docs/guarantees.md lists this loss only for a client that is paused, cut off or cannot reach most servers.
 - Runs: 3 of 3; control (no read; `close` succeeds after 30 s) 1 of 1 passed. At 100 Mbit/s it held in 2 of 2 runs, with
   less than a second to spare. Unlike O1 and O2, there is no livelock, and the lease does not expire.
@@ -100,7 +100,7 @@ Causes come from reading the code; no fix was tried.
 - Trigger: a library client with `operation_timeout = "1h"` is cut off just after the metadata server has executed its
   `unlink`. Another client saves a new file under that name. The partition ends after 630 s. The script takes 11 minutes.
 - Expected: the new file stays. Got: the one call is executed a second time, removes the new file, and returns success.
-  docs/protocol.md says that outcomes outlive the lease by ten minutes, but no document limits `operation_timeout`. With
+  docs/design/protocol.md says that outcomes outlive the lease by ten minutes, but no document limits `operation_timeout`. With
   the default of 120 s the call should time out first (not run).
 - Runs: 2 of 2; control (a partition of 30 s, which also ends the lease) 1 of 1 passed.
 - Cause: for a client that it has forgotten, the server answers `kExpired` (src/metadata/sessions.cpp:78), which also means

@@ -4,7 +4,7 @@ Found by an independent tester, a model. The commits under test were 6addcc5, 95
 `test_mpi_unrecognized_errors.py`, `test_mpi_writes_after_loss.py` and `test_mpi_cleared_marks.py` of `tests/applications` are the scripts: run them with `--runxfail`.
 Each has a control as its first parameter, and each find showed in at least 10 of 10 runs. Each link has the cause.
 
-| Find | Promise in docs/posix.md | Control |
+| Find | Promise in docs/reference/posix.md | Control |
 | --- | --- | --- |
 | [An ompio read succeeds without data after the mount has ended](../bugs/ompio-read-after-mount-exit.md) | MPI-IO: a failed blocking read raises `SIGBUS` | No signal; `romio321` |
 | [The writes of ompio after a lost write get no mark](../bugs/ompio-writes-after-loss.md) | MPI-IO: a failed write counts as lost; Unchecked writes | No pause |

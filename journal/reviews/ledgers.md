@@ -4,7 +4,7 @@ By an independent tester, a model. The tests are in `tests/applications/test_all
 
 ## 1. Under a byte quota, saved data can count as a hole, and `tar --sparse` archives zeros
 
-- Promise: `st_blocks` is an upper bound (docs/posix.md); SP10 and SP16: usage counts the committed bytes.
+- Promise: `st_blocks` is an upper bound (docs/reference/posix.md); SP10 and SP16: usage counts the committed bytes.
 - How it shows: no fault is needed. A descriptor overwrites a file, and another machine commits a write past the end before that overwrite commits.
   The descriptor then truncates the file to 0, sets its size and writes 1 MiB. Reads are right, but `st_blocks` and `used_bytes` stay 0.
   `tar --sparse` exits with 0, and its archive has only zeros.
@@ -23,7 +23,7 @@ By an independent tester, a model. The tests are in `tests/applications/test_all
   and `msync` loses the stores with `EIO` and the advice to write larger records. The test sets `index_memory` to 64 MiB; by calculation, the default
   is reached at 256 MiB per stripe. On a loaded machine, 32 MiB took 15 s to save and 9 s to read, against 1.8 s and 0.7 s for random bytes.
   Test: `test_array_of_small_integers_fits_an_index_of_its_own_size`.
-- (c) docs/posix.md says that a rewrite of the whole file ends an unreported loss. After such a rewrite through a mapping, `rename` still gives `EIO`.
+- (c) docs/reference/posix.md says that a rewrite of the whole file ends an unreported loss. After such a rewrite through a mapping, `rename` still gives `EIO`.
   Test: `test_complete_rewrite_ends_an_unreported_loss`.
 - Control: the same bytes through `write`.
 

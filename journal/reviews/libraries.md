@@ -21,7 +21,7 @@ Each control passed. Causes are from reading the code; no fix was tried.
 - **Test:** `test_file_of_a_crashed_writer_replaces_no_other_after_an_earlier_expiry`.
 
 ## 3. Another machine's read makes a mapping lose its stores (with an error; no fault; a regression)
-- **Promise:** docs/posix.md, Mappings: stores fail only in a page that another machine has changed.
+- **Promise:** docs/reference/posix.md, Mappings: stores fail only in a page that another machine has changed.
 - **Trigger:** `msync` of an array of numbers, while another machine reads the file through `O_RDWR`. `msync` and `close` give `EIO`, and the file is marked as incomplete.
 - **Cause:** the read's flush splits a write-back that has run for 100 ms, in the middle of a page. Since 2bd979b, `StoreCheck` (`src/fuse/page_cache.cpp`) also runs for the
   rest of the call, sees the commit of the first part, and restarts `commit_stores`. `check_unchanged` then takes the half-written page for another writer's.
@@ -46,7 +46,7 @@ Each control passed. Causes are from reading the code; no fix was tried.
 - **Test:** `test_short_read_into_a_mapping_of_an_equally_short_file`.
 
 ## 6. The documented recovery still ends in a refused rename (a regression)
-- **Promise:** docs/library.md, Errors.
+- **Promise:** docs/reference/library.md, Errors.
 - **Trigger:** a rank writes two columns of 300 rows, and a `leasefs_stat` commits the first. After `EIO` it repeats both. The file is complete, but its rename gives `EIO`,
   also after a second repetition.
 - **Cause:** above 256 ranges the lost ranges are a superset. `RepeatedWrites::record_write` subtracts the checksums of repeated writes in its gaps, which were never lost.
@@ -54,7 +54,7 @@ Each control passed. Causes are from reading the code; no fix was tried.
 - **Test:** `test_writes_that_are_repeated_since_the_last_sync_allow_the_rename`.
 
 ## 7. A successful `leasefs_close` can leave an unreported loss (a refusal; a regression)
-- **Promise:** docs/library.md: "Handles that lost nothing continue under a new lease without an error."
+- **Promise:** docs/reference/library.md: "Handles that lost nothing continue under a new lease without an error."
 - **Trigger:** a program syncs, is stopped beyond its lease, closes the file, and exits with 0 without `leasefs_disconnect`. The rename then gives `EIO`.
 - **Cause:** `close_clean_layout` succeeds on an ended lease, and `OpenFile::close` does not wait for the empty report.
 - **Script:** `close_precedes_empty_report.py`, 8 of 16 files in two runs. **8280f62:** no.

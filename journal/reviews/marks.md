@@ -22,7 +22,7 @@ src/metadata/placement/rebalancer.cpp:196 waits with `has_made_progress` false, 
 A stopped server is drained, a file is overwritten, backed up and deleted. Step 4 starts the drained server. `fsck` prints `data is stored on ds0, ds1, ds3`,
 for which the manual says to wait; reads give `EIO` (35 s observed). src/admin/consistency_check.cpp:52 ignores the replica's version.
 
-### 5. get_of_hole (wrong answer; docs/posix.md, Unreported losses). a2f51fa too
+### 5. get_of_hole (wrong answer; docs/reference/posix.md, Unreported losses). a2f51fa too
 A file is open for writing in the backup, and another client later commits its tail. After the restore it has an unreported loss, but `get` copies its hole of 3 MiB as zeros.
 src/metadata/state/restoration.cpp:229 resets `hole_bytes`. The script's open handle has no writes; the servers cannot tell that from unsent ones.
 

@@ -60,7 +60,7 @@ Causes are from reading the code; no fix was tried.
 - **Trigger:** one process has a shared `flock` on an input file, and the mount is paused past its lease. Another process has the file open read-only and never locked it.
 - **Expected:** its reads continue. **Got:** `EIO`, also after the holder has exited. A second library handle gets the same from `pread` and `close` (1 run, with `evict`).
 - **Cause:** `lock_loss_count` belongs to the file (src/client/session/session_state.cpp:98, open_file.cpp:310), not to the handles of the owner.
-- **Fix:** fail only the owner's handles, or state it in docs/posix.md and docs/library.md.
+- **Fix:** fail only the owner's handles, or state it in docs/reference/posix.md and docs/reference/library.md.
 
 ### 9. reversed_directories_give_eloop.py
 - **Class:** broken promise (minor). MT3, MT36; X34 allows only an old `..`.
@@ -92,7 +92,7 @@ Each script showed its bug in 3 of 3 runs (6: 4 of 4), and each control held as 
 ## Seen once, without a script
 
 - `readdir` on an open directory gives `EACCES` after `chmod 300`; the server checks each page again.
-- `CAP_DAC_OVERRIDE` (for writing), `CAP_FOWNER` and `CAP_CHOWN` have no effect for a user other than root. docs/posix.md does not list it.
+- `CAP_DAC_OVERRIDE` (for writing), `CAP_FOWNER` and `CAP_CHOWN` have no effect for a user other than root. docs/reference/posix.md does not list it.
 - After its `subdirectory` is removed, a mount gives `ESTALE` for its root, also to `df`. It still unmounts.
 
 ## What held

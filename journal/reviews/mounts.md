@@ -13,7 +13,7 @@ Linux 7.3. Causes are from reading the code; no fix was tried.
 - **Fix:** record a cropped range only where a local write has put bytes (a hole has none to protect), and clear the flag once the page has been dropped or a write-back has covered it.
 
 ### 2. first_store_under_lock_marks_file.py
-- **Class:** broken promise: `EIO`, and another machine's saved record is marked as lost, so the file cannot be renamed. MT11; docs/posix.md ("In a file that is mapped and open for writing, every lock ... update[s] it"). **8280f62:** no; a regression.
+- **Class:** broken promise: `EIO`, and another machine's saved record is marked as lost, so the file cannot be renamed. MT11; docs/reference/posix.md ("In a file that is mapped and open for writing, every lock ... update[s] it"). **8280f62:** no; a regression.
 - **Trigger:** no fault or race, and all changes are under one `fcntl` lock of a bounded range. A maps the file; B appends; A locks, makes its first access to the mapping (a store into the header) and unlocks.
 - **Expected:** no error. **Got:** `EIO` from the unlock and `close`; `user.leasefs.incomplete` is B's record; `rename` gives `EIO`.
 - **Cause:** `change_lock` (src/fuse/lock_operations.cpp:134) updates the size only if `has_cached_pages`, which the first page fault sets, not `mmap`. `commit_stores` (src/fuse/page_cache.cpp:116) then sees a cropped page. `read_file` (src/fuse/transfer_operations.cpp:47) has the same condition.

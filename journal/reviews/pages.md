@@ -14,7 +14,7 @@
 ## 2. `umount -f -l` lets a half-written file replace a checkpoint (loss; 8280f62 too; a variant that 838a999 claims to fix)
 `detached_mount_finishes_failed_file.py`
 - Trigger: `{ first; second; } > new` in a shell, with `umount -f -l` between the commands. The second one fails and the shell exits.
-- Expected: an unreported loss, and `EIO` from the rename (docs/posix.md). Actual: the first half replaces the good file.
+- Expected: an unreported loss, and `EIO` from the rename (docs/reference/posix.md). Actual: the first half replaces the good file.
 - Runs: 3 of 3; the control (`umount -f`) passes.
 - Cause: src/fuse/unreleased_handles.cpp:70. The exit of the first command has set `is_flushed`, and the superblock disappears within 2 s
   because the shell dies of the unmount.

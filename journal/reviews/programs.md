@@ -4,7 +4,7 @@ By an independent tester, a model. The scripts take the build from `LEASEFS_BUIL
 
 ## 1. An Open MPI job ignores failed writes and replaces its checkpoint with a corrupt one
 
-- **Promise.** "Every setting gives right results" (docs/posix.md, MPI-IO). "Programs that ignore errors" does not list this case. The mount does return the error.
+- **Promise.** "Every setting gives right results" (docs/reference/posix.md, MPI-IO). "Programs that ignore errors" does not list this case. The mount does return the error.
 - **Symptom.** A quota or a full cluster refuses some writes of `mpi_checkpoint`, which checks every result and syncs. The job exits with 0, and its rename replaces the good
   checkpoint. The restart then finds wrong values. It needs no fault and shows with MPI-IO and PnetCDF: in independent writes, and in collective ones of 2 MiB.
 - **Cause.** Open MPI 4's default `ompio` drops the result of `pwritev`. A refused write has no effect, so `fsync`, `close` and `rename` succeed, although the mount
@@ -23,7 +23,7 @@ By an independent tester, a model. The scripts take the build from `LEASEFS_BUIL
 
 ## 3. A failover ends the wait for a removed file
 
-- **Promise.** Continuity, and "A call also waits up to 3 s for a file that has just been removed and is still open" (docs/sharing.md).
+- **Promise.** Continuity, and "A call also waits up to 3 s for a file that has just been removed and is still open" (docs/reference/sharing.md).
 - **Symptom.** With one failover and nothing else, a rotation under a quota of two checkpoints fails with `EDQUOT`. `application_stress.py` showed it, with a file that was already closed:
   a mount keeps a read-only layout for a second.
 - **Cause.** `PendingDeletions` of a new term is empty, although the state has files without names.
@@ -31,7 +31,7 @@ By an independent tester, a model. The scripts take the build from `LEASEFS_BUIL
 
 ## 4. Stores into one byte of a sparse file exhaust a quota (regression from `8280f62`)
 
-- **Promise.** None is clearly broken: docs/sharing.md says that each write to a file with holes is presumed to fill one.
+- **Promise.** None is clearly broken: docs/reference/sharing.md says that each write to a file with holes is presumed to fill one.
 - **Symptom.** A program updates one mapped byte and syncs. Each write-back adds 4 KiB to the usage, until `EDQUOT` loses a store and marks the file as incomplete.
 - **Cause.** `choose_store_unit` saves whole pages, and `Allocation::record_change` counts them each time.
 - **Test.** `test_updates_of_one_byte_of_a_sparse_file_fit_a_quota`. Controls: `pwrite`, and `8280f62`.

@@ -5,10 +5,10 @@ run them with `--runxfail`. Each has a control as its first parameter, and each 
 
 | Find | Promise | On 4a339d2 | Control |
 | --- | --- | --- | --- |
-| [An ompio write after a lost lock leaves no mark](../bugs/ompio-write-after-lost-lock.md), and the partial file replaces a checkpoint | docs/posix.md, MPI-IO: a failed write counts as lost | The same; 1c7499b misses it | No `flock` |
-| [A rank's own failed `pread` raises `SIGBUS`, and its `pwrite` marks the file](../bugs/stale-ompio-address.md) | SP11; docs/posix.md, MPI-IO | Passes; from 1c7499b | `romio321` |
+| [An ompio write after a lost lock leaves no mark](../bugs/ompio-write-after-lost-lock.md), and the partial file replaces a checkpoint | docs/reference/posix.md, MPI-IO: a failed write counts as lost | The same; 1c7499b misses it | No `flock` |
+| [A rank's own failed `pread` raises `SIGBUS`, and its `pwrite` marks the file](../bugs/stale-ompio-address.md) | SP11; docs/reference/posix.md, MPI-IO | Passes; from 1c7499b | `romio321` |
 | [Mapped updates store 240 times the quota](../bugs/write-back-passes-quota.md) | SP10, SP16 | Passes; from c7148d5 | `pwrite` |
-| [The remainder of a failed ompio write reads as zeros](../bugs/ompio-remainder-reads-as-zeros.md) | Unchecked writes; docs/posix.md, MPI-IO | Worse; 1c7499b marks only a part | Calls of 512 KiB |
+| [The remainder of a failed ompio write reads as zeros](../bugs/ompio-remainder-reads-as-zeros.md) | Unchecked writes; docs/reference/posix.md, MPI-IO | Worse; 1c7499b marks only a part | Calls of 512 KiB |
 
 ## What held
 

@@ -26,20 +26,20 @@ The other probes: `LEASEFS_BINARY=$LEASEFS_BUILD/bin/leasefs PYTHONPATH=tests py
 - 24c85e6 and 8280f62 lose the write in the first shortage.
 - Test: `test_write_survives_repeated_short_shortages_of_space`.
 
-### 4. A rebalance copies without end (docs/commands.md). 24c85e6 and 8280f62 fail too
+### 4. A rebalance copies without end (docs/reference/commands.md). 24c85e6 and 8280f62 fail too
 - The emptiest server takes no replica, because another program uses its file system or each disk is smaller than a replica.
 - Replicas keep moving between the other servers, and `--wait` names no obstacle (3 of 3 for each trigger, stopped after 40 s; the control needs under 3 s).
 - Cause: `Rebalancer::Balance` uses only capacities. `FilePlanner::find_target` replaces the refused target by any other, which counts as progress.
 - Test: `test_rebalance_ends_if_the_emptiest_server_takes_no_replica`.
 
-### 5. A drain fills a target's disk, and `--wait` hangs (docs/commands.md). 24c85e6 and 8280f62 hang too
+### 5. A drain fills a target's disk, and `--wait` hangs (docs/reference/commands.md). 24c85e6 and 8280f62 hang too
 - Eight replicas of 12 MiB, one of 44 and one of 40 are drained to a server with four empty disks of 64 MiB.
 - One disk becomes `full`. `status` names the obstacle, but `drain --wait` does not return in 40 to 60 s (3 of 3).
 - Cause: `has_disk_space_for_moves` assumes that queued copies pack into few disks, and `select_disk` spreads them.
   Probably the failed copy is repeated, which `wait_until_done` takes for progress.
 - Test: `test_drain_to_fragmented_disks_finishes_or_names_its_obstacle`.
 
-### 6. A rebalance succeeds and leaves sparse files in place (docs/commands.md). Regression by 9ecae85; 24c85e6 and 8280f62 pass
+### 6. A rebalance succeeds and leaves sparse files in place (docs/reference/commands.md). Regression by 9ecae85; 24c85e6 and 8280f62 pass
 - Twelve sparse files were written 20 times each. A fourth server gets 1 of 24 replicas (2 of 3), and 6 in the control.
 - In the third run, `rebalance --wait` had not returned after 8 minutes.
 - Cause: `Balance` limits a server's load and each replica's size to the same `used_bytes`, so no move seems to improve the balance.

@@ -50,7 +50,7 @@ Run a script as root with `LEASEFS_BUILD` set and `PYTHONPATH=HARNESS`; those wi
 ### 6. upgraded_replica_hides_short_segment (wrong answer, then loss; OP6, CO1; H2/H6 remain for all data that 8280f62 wrote)
 - Trigger: after an upgrade, a segment other than the last of an old replica loses its tail while its server is stopped. The operator waits for `degraded_stripe_count` 0
   and replaces the mirror's disk.
-- Expected: "A missing or short segment is found at the start" (docs/data-server.md), as for a file that this build wrote. Got: 0 degraded stripes and no repair, then `EIO`.
+- Expected: "A missing or short segment is found at the start" (docs/design/data-server.md), as for a file that this build wrote. Got: 0 degraded stripes and no repair, then `EIO`.
 - Cause: old headers have no `stored_bytes`, and 0 passes the check in src/data/log/log_file.h:35. An idle replica is never sealed again. A `scrub` should find it (not run).
 - Fix: load and seal such a replica once, or tell the operator to scrub after the upgrade.
 

@@ -13,7 +13,7 @@ data after the backup and then lost all its disks. 24c85e6 returns zeros in thei
    identity, but only `join_cluster()` saves `empty_disk_incarnation`.
    `test_restore_after_a_disk_change_returns_no_zeros[replacement_during_outage]`.
 2. **A failed disk is removed from `data_dir`.** Only an empty directory at a known path sets
-   `has_replaced_disk_`, so the inventory counts as complete. docs/disks.md advises against a removal
+   `has_replaced_disk_`, so the inventory counts as complete. docs/reference/disks.md advises against a removal
    while stripes are degraded. The same test, `[removal]`.
 3. **A second restore of one backup drops the mark of a lost stripe** after an append to that stripe.
    `mark_diverged()` appends no abort record, and `may_lack_stripe()` needs version 0.
@@ -27,11 +27,11 @@ data after the backup and then lost all its disks. 24c85e6 returns zeros in thei
 5. **`undelete` exposes a private file of an old entry.** After `undelete /public/run --to /run`,
    `/run/file` of a renamed 0700 directory returns readable for all. `keeps_name` compares only the
    last component, so the moved directory gets change time 0 and counts as identified.
-   Promise: docs/sharing.md, entries of an earlier release.
+   Promise: docs/reference/sharing.md, entries of an earlier release.
    `test_directory_that_is_undeleted_to_the_path_exposes_no_entry`.
 6. **The deleting user cannot undelete another user's shared tree** from before the upgrade. Its top
    directory returns with mode 0700, and the entries below it fail with `EACCES` and stay in the
-   trash. 8280f62 restores the tree. Promise: docs/sharing.md, the deleting user may undelete.
+   trash. 8280f62 restores the tree. Promise: docs/reference/sharing.md, the deleting user may undelete.
    `test_deleting_user_restores_the_shared_tree_of_another_user`.
 7. **A restore gives an unwritten file the newest modification time of the backup.** Any record
    makes a replica ahead. For `accept-loss` this is new with the status records: 24c85e6 passes. For

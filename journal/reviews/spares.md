@@ -28,7 +28,7 @@ Causes come from reading the code; no fix was tried. Each test failed at its int
 - Cause: src/metadata/space/spare_selector.cpp:29 and :61 replace the spare with a server without room. `resolve_shortage` does not wait for the absent one.
 - Test: `test_write_succeeds_while_the_spare_is_stopped`.
 
-### 5. full_spare_blocks_new_servers.py (refusal in plain use; the 5% rule of docs/protocol.md). Regression, from 7ef138c
+### 5. full_spare_blocks_new_servers.py (refusal in plain use; the 5% rule of docs/design/protocol.md). Regression, from 7ef138c
 - Two empty servers of 2 GiB join three old ones with about 10 MiB free each. Files of 1 MiB with one stripe are open at once.
 - `ENOSPC` after 18 to 30 files, naming an old server that has under 1% of the mirrors' free space (3 of 3).
 - Cause: src/metadata/space/spare_selector.cpp:31 compares the demand with `free_bytes`, not with `get_room()`.
@@ -40,7 +40,7 @@ Causes come from reading the code; no fix was tried. Each test failed at its int
 - Cause: both copies have the `first_boot_id` that src/metadata/servers/control_service.cpp:56 accepts.
 - Test: `test_other_copy_of_a_directory_does_not_take_the_name_after_a_failover`.
 
-### 7. undelete_refuses_target_below_deleted_directory.py (minor refusal; docs/sharing.md). Regression since 8280f62; 6bb0c59 fixes a part
+### 7. undelete_refuses_target_below_deleted_directory.py (minor refusal; docs/reference/sharing.md). Regression since 8280f62; 6bb0c59 fixes a part
 - After `rm -r run` (0700) and `mkdir run` (0755), `undelete /run/output/file --to /run/output/file` fails with the advice to use `--to` (3 of 3).
   The manual says that existing directories above the target are not compared.
 - Cause: src/admin/undelete.cpp:104 gives the deleted /run/output no `chosen_prefix_length`, so the existing /run is compared.

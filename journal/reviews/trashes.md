@@ -15,7 +15,7 @@ tests/test_open_trashes.py has 6 strict expected failures (12 s), each failing a
 ### 2. purge_moves_charge_to_other_quota (broken promise; SP10, SP16). **Regression: 8280f62 passes**
 - Trigger: both names of a file of 6 MiB go to the trash in /ocean/run. The empty directory moves to /ice (limit 1 MiB). One entry is purged or expires.
 - Expected: /ocean stays charged ("the directory quotas that it was under"). Got: /ocean 0, /ice 6 MiB, and EDQUOT for each new file in /ice.
-  The entry's path is still below /ocean. The new exception in docs/sharing.md covers only the removal of a last name.
+  The entry's path is still below /ocean. The new exception in docs/reference/sharing.md covers only the removal of a last name.
 - Cause: src/metadata/state/state_policies.cpp:87 recharges at each removal of an entry, to the *present* quota of the recorded ancestor.
 - Fix: record the quota directory in the entry. Recharging only if the removed entry was the latest would cover most expiries.
 
@@ -24,7 +24,7 @@ tests/test_open_trashes.py has 6 strict expected failures (12 s), each failing a
 - `partial` (**regression**, minor): one file of a removed 0755 tree was undeleted before the upgrade. The rest is refused afterwards.
   Arguably documented ("has left the trash"); the changelog does not mention it. For both, `--to` meets find 1 if it names that directory.
 - `rotated` (security; also in 8280f62): `rm run/file; mv run previous; mv next run`, with `run` 0700 and an older `next` 0755.
-  `undelete` succeeds and another user reads the file, although docs/sharing.md says that a renamed directory counts as 0700.
+  `undelete` succeeds and another user reads the file, although docs/reference/sharing.md says that a renamed directory counts as 0700.
 - Cause: src/metadata/trash/trash_ancestors.cpp:49 identifies a directory by age and owner. The data to do better is missing, so correct the document.
 
 ### 4. top_shows_other_users_bytes (security, minor, and wrong answer). Variant of 80e3545; 8280f62 shows all rows

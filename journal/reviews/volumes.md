@@ -6,7 +6,7 @@ The finds' scripts are their tests; `LEASEFS_BINARY` selects the build, also for
 | Find, with its cause and test | Promise | Origin | Control |
 | --- | --- | --- | --- |
 | [A background commit loses its writes](../bugs/background-commit-ends-with-enospc.md) | Space, Unchecked writes | b017dc9 | The disk returns at once; 4a339d2 |
-| [Copies ignore a replacement disk](../bugs/copies-ignore-replacement-disk.md) | docs/disks.md, Tasks | Older | The replicas fit on the remaining disk |
+| [Copies ignore a replacement disk](../bugs/copies-ignore-replacement-disk.md) | docs/reference/disks.md, Tasks | Older | The replicas fit on the remaining disk |
 | [A commit is repeated without a delay](../bugs/commit-retries-without-delay.md) | None; it loads the metadata server | b017dc9 | 4a339d2 |
 | [`df` shows too much](../bugs/df-with-unequal-disk-counts.md) | SP4 | Older | Servers with 2, 2 and 1 disks |
 

@@ -31,7 +31,7 @@ inline constexpr const char* kVerifyPhase = "verify";
 
 const std::map<std::string, PatternKind>& get_pattern_names();
 
-// docs/benchmarks.md describes the fields of the result.
+// docs/reference/benchmarks.md describes the fields of the result.
 Result<Json> run_checkpoint_benchmark(const JobOptions& job_options,
                                       const CheckpointOptions& options);
 

@@ -14,7 +14,7 @@ struct FailoverOptions {
   std::function<Status(const std::string& node_name)> restore_node;
 };
 
-// docs/benchmarks.md describes the fields of the result.
+// docs/reference/benchmarks.md describes the fields of the result.
 Result<Json> run_failover_benchmark(const JobOptions& job_options, const FailoverOptions& options);
 
 }  // namespace leasefs::bench

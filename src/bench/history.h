@@ -11,7 +11,7 @@ struct HistoryOptions {
   uint64_t record_size = kMiB;  // Each writer writes an equal slice of it.
 };
 
-// docs/benchmarks.md describes the fields of the result.
+// docs/reference/benchmarks.md describes the fields of the result.
 Result<Json> run_history_benchmark(const JobOptions& job_options, const HistoryOptions& options);
 
 }  // namespace leasefs::bench

@@ -11,7 +11,7 @@ struct RecallOptions {
   WriteLoadOptions load;
 };
 
-// docs/benchmarks.md describes the fields of the result.
+// docs/reference/benchmarks.md describes the fields of the result.
 Result<Json> run_recall_benchmark(const JobOptions& job_options, const RecallOptions& options);
 
 }  // namespace leasefs::bench

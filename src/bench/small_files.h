@@ -10,7 +10,7 @@ struct SmallFileOptions {
   uint64_t file_size = 3901;
 };
 
-// docs/benchmarks.md describes the fields of the result.
+// docs/reference/benchmarks.md describes the fields of the result.
 Result<Json> run_small_file_benchmark(const JobOptions& job_options,
                                       const SmallFileOptions& options);
 

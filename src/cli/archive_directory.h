@@ -1,5 +1,5 @@
 // The directory of `leasefs metadata archive`. Each of its files is a backup followed by the later
-// records, and can be restored by itself. docs/formats.md has the format.
+// records, and can be restored by itself. docs/design/formats.md has the format.
 #pragma once
 
 #include "journal/entry.pb.h"

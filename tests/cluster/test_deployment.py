@@ -72,7 +72,7 @@ def list_anchors(path):
 
 
 def test_links_of_the_manual_stay_within_the_packaged_files():
-    pages = [*SOURCE_DIRECTORY.glob("*.md"), *SOURCE_DIRECTORY.glob("docs/*.md"),
+    pages = [*SOURCE_DIRECTORY.glob("*.md"), *SOURCE_DIRECTORY.glob("docs/**/*.md"),
              *SOURCE_DIRECTORY.glob("journal/**/*.md")]
     packaged_paths = {*pages, *SOURCE_DIRECTORY.glob("*/figures/*"),
                       SOURCE_DIRECTORY / "docs", SOURCE_DIRECTORY / "journal"}

@@ -37,7 +37,7 @@ def test_servers_export_each_name_that_is_used(cluster):
                "a client has reported its calls")
     page = fetch_metrics_page(cluster, active_node) + fetch_metrics_page(cluster, "ds0")
     exported_names = set(re.findall(r"^leasefs_\w+", page, re.MULTILINE))
-    for path in (RULES_PATH, DASHBOARD_PATH, REPOSITORY / "docs/monitoring.md"):
+    for path in (RULES_PATH, DASHBOARD_PATH, REPOSITORY / "docs/reference/monitoring.md"):
         used_names = set(re.findall(r"leasefs_\w+", path.read_text()))
         assert used_names and used_names - exported_names == set()
 

@@ -17,7 +17,7 @@ import collections
 import math
 
 COMMIT_KINDS = ("sync", "unlock", "truncate", "close")
-# docs/posix.md: a mount commits after this time without a write, or at this age of a write.
+# A mount commits after this time without a write, or at this age of a write.
 MAX_IDLE_TIME_NS = 10**9
 MAX_WRITE_AGE_NS = 15 * 10**9
 COMMIT_ALLOWANCE_NS = 5 * 10**9  # For the commit itself, on a loaded machine.

@@ -6,7 +6,8 @@ import math
 from history.content import HOLE
 from history.file_history import is_overlapping
 
-# docs/posix.md: a call that has waited for operation_timeout (120 s) may return before the mark.
+# docs/reference/posix.md: a call that has waited for operation_timeout (120 s)
+# may return before the mark.
 MAX_MARK_WAIT_NS = 100 * 10**9
 WRITE_KINDS = ("write", "append")
 

@@ -103,7 +103,8 @@ def list_calls_after_loss(operations):
 def list_reports_of_other_losses(history):
     """Yields the failed syncs that may report the loss of another descriptor on their mount.
 
-    Each other descriptor with an unsaved write explains one failure (docs/posix.md). If a later
+    Each other descriptor with an unsaved write explains one failure
+    (docs/reference/posix.md). If a later
     commit succeeds, the saved-write rule checks that the descriptor has lost no write of its own.
     """
     unsaved_writes = [write for write in history.writes.values()

@@ -5,7 +5,7 @@ import math
 
 from history.file_history import COMMIT_KINDS
 
-# docs/library.md: a commit may split a write call that has been running for this long.
+# docs/reference/library.md: a commit may split a write call that has been running for this long.
 MIN_SPLIT_DURATION_NS = 100 * 10**6
 PAGE_SIZE = 4096
 MAX_FUSE_PAGE_COUNT = 256

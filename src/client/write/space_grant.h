@@ -1,4 +1,5 @@
-// The space that one layout may still use on the data servers, by stripe. See docs/protocol.md.
+// The space that one layout may still use on the data servers, by stripe.
+// See docs/design/protocol.md.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

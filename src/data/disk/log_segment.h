@@ -1,4 +1,4 @@
-// A log is a sequence of positions that is stored in segment files. See docs/formats.md.
+// A log is a sequence of positions that is stored in segment files. See docs/design/formats.md.
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -1,4 +1,5 @@
-// The byte layout of a replica log: a header block, then groups of entries. See docs/formats.md.
+// The byte layout of a replica log: a header block, then groups of entries.
+// See docs/design/formats.md.
 #pragma once
 
 #include <absl/types/span.h>

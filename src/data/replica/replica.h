@@ -48,7 +48,7 @@ struct Assignment {
 // calls it must hold a ReplicaPointer.
 class Replica {
  public:
-  // docs/data-server.md has the table of transitions.
+  // docs/design/data-server.md has the table of transitions.
   enum class State : uint8_t {
     kAbsent,      // It has no files, and version 0.
     kUnread,      // Only the size of its files is known.

@@ -1,5 +1,5 @@
 // Opens the configured directories, takes a failed disk out of use, and puts its replacement into
-// use. docs/data-server.md has the states of a disk.
+// use. docs/design/data-server.md has the states of a disk.
 #pragma once
 
 #include <deque>

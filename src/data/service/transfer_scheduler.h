@@ -1,5 +1,5 @@
 // Decides when each transfer may use one direction of a data server's link: WRITEs, or the replies
-// to large READs. docs/protocol.md describes the flow control.
+// to large READs. docs/design/protocol.md describes the flow control.
 #pragma once
 
 #include <map>

@@ -1,5 +1,5 @@
 // Decides what becomes of one file in a restore, from all of its replicas. The decision changes no
-// replica that it adopts, and can be repeated. docs/metadata-format.md has the rules.
+// replica that it adopts, and can be repeated. docs/design/metadata-format.md has the rules.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>

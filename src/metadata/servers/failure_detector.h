@@ -1,5 +1,5 @@
 // Decides which data servers are down or slow, and follows the outages of the cluster and of its
-// failure domains. docs/protocol.md has the state table.
+// failure domains. docs/design/protocol.md has the state table.
 #pragma once
 
 #include <deque>

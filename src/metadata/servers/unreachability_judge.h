@@ -1,5 +1,5 @@
 // Decides which of the clients' reports of unreachable data servers move replicas.
-// docs/protocol.md has the table of the evidence.
+// docs/design/protocol.md has the table of the evidence.
 #pragma once
 
 #include <deque>

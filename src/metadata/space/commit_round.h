@@ -1,5 +1,5 @@
 // Asks all writable layouts to commit, because the bytes that they have overwritten take space
-// until then. See docs/protocol.md.
+// until then. See docs/design/protocol.md.
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -1,4 +1,4 @@
-// GETSPACE, and the space grants in OPEN, CONNECT and LAYOUTCOMMIT. See docs/protocol.md.
+// GETSPACE, and the space grants in OPEN, CONNECT and LAYOUTCOMMIT. See docs/design/protocol.md.
 #pragma once
 
 #include <absl/container/node_hash_map.h>

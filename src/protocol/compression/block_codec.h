@@ -1,4 +1,4 @@
-// Lossless compression of one self-describing block. docs/formats.md has its byte layout.
+// Lossless compression of one self-describing block. docs/design/formats.md has its byte layout.
 // All functions are thread-safe.
 #pragma once
 

@@ -27,7 +27,7 @@ def run_command(*command, **environment):
 
 
 def write_documented_example(directory, language):
-    manual = (REPOSITORY / "docs/library.md").read_text()
+    manual = (REPOSITORY / "docs/reference/library.md").read_text()
     path = directory / f"program.{language}"
     path.write_text(re.search(f"```{language}\n(.*?)```", manual, re.DOTALL)[1] + MAIN_FUNCTION)
     return path
