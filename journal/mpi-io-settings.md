@@ -3,7 +3,7 @@
 ROMIO sieves an independent write with gaps: it locks, reads and rewrites the whole range, and each unlock commits. The mount was not
 changed for this. The packages ship hints instead, which a site must install.
 
-[docs/performance.md](../docs/performance.md#unmodified-programs) has the shares of each library. Behind 0.2 ms and at a load average of 37 to
+[docs/performance.md](../docs/reference/measurements.md#unmodified-programs) has the shares of each library. Behind 0.2 ms and at a load average of 37 to
 160 on 32 cores, MPICH had reached 4 to 10% of `pwrite` by default and 77% or more with the hints. Behind 2 ms it reaches 10 to 13% and 59 to 77%.
 
 The locked ranges of interleaved ranks overlap, so they take turns, and each rewrites its neighbours' bytes. A file system could avoid that only by

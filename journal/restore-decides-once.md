@@ -9,7 +9,7 @@ gone within seconds, and backup 2 could not bring them back.
 
 ## Decision
 
-[operations.md](../docs/operations.md#back-up-and-restore-the-metadata) has the procedure, and
+[operations.md](../docs/recovery.md#restore-the-metadata) has the procedure, and
 [metadata-format.md](../docs/design/metadata-format.md#restoring-a-backup) the rules. Only the chosen options were built.
 
 | Question | Chosen | Rejected |

@@ -6,7 +6,7 @@ With [placements from rings](placement-rings.md), a small file takes 155 bytes i
 of 1 GiB. Rebalancing read all files, and `fsck` made two round trips per file in turn.
 
 All figures are from a machine with 32 cores at load averages of 70 to 180. `SmallFilesTest` runs the real metadata server in the
-simulator, with 200 scripted data servers; [performance.md](../docs/performance.md#ten-million-small-files) has its results.
+simulator, with 200 scripted data servers; [performance.md](../docs/reference/measurements.md#ten-million-small-files) has its results.
 
 ## The limit
 

@@ -50,7 +50,7 @@ for the next heartbeat entry. Data servers ask only while four peers are silent,
 | --- | --- |
 | `test_write_after_a_clock_stop_and_a_restart_of_the_standbys_too_wins_or_fails` | Fixed |
 | `test_deposed_metadata_server_validates_no_expired_ticket` | Fixed |
-| `test_data_server_without_a_peer_clock_refuses_an_expired_ticket` | With peers of an earlier release: fixed, they are refused. With a peer whose clock stopped too: still open, and a [stated limit](../docs/guarantees.md#clocks). Both clocks and all messages equal those of a failover, in which I/O must continue. |
+| `test_data_server_without_a_peer_clock_refuses_an_expired_ticket` | With peers of an earlier release: fixed, they are refused. With a peer whose clock stopped too: still open, and a [stated limit](../docs/reference/limits.md#clocks). Both clocks and all messages equal those of a failover, in which I/O must continue. |
 | Small reads on saturated links | Remains only without trusted clocks |
 
 ## Tests

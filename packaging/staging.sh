@@ -10,12 +10,14 @@ staging_directory=$(mktemp --directory --tmpdir="$build_directory" staging.XXXXX
 trap 'rm -rf "$staging_directory"' EXIT
 umask 022
 
-# Installs the program, libraries, headers, manual and example configuration below the prefix $1.
+# Installs the program, libraries, headers, manual and examples below the prefix $1.
 install_products() {
   cmake --install "$build_directory" --prefix "$1" --strip >/dev/null
   mkdir -p "$1/share/doc/leasefs"
   cp -r --no-preserve=mode "$packaging_directory"/../{*.md,docs,journal} "$1/share/doc/leasefs"
   install -D -m 644 -t "$1/share/doc/leasefs/examples" "$packaging_directory"/config/*
+  install -D -m 644 -t "$1/share/doc/leasefs/examples/mpi_checkpoint" \
+    "$packaging_directory"/../examples/mpi_checkpoint/*
   install -D -m 644 -t "$1/share/leasefs/monitoring" "$packaging_directory"/monitoring/*
 }
 

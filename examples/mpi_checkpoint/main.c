@@ -1,5 +1,5 @@
 // A model with a 3D domain decomposition that writes a checkpoint, and restarts from it on any
-// number of ranks. It knows nothing about leasefs. See docs/reference/posix.md.
+// number of ranks. It knows nothing about leasefs. See docs/mpi.md.
 #include <errno.h>
 #include <limits.h>
 #include <stdint.h>

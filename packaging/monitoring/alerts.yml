@@ -1,4 +1,4 @@
-# Prometheus alert rules for leasefs. See monitoring.md in the manual.
+# Prometheus alert rules for leasefs. See docs/reference/monitoring.md.
 # They expect the servers of one cluster under the scrape job "leasefs".
 groups:
   - name: leasefs

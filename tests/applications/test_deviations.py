@@ -1,4 +1,4 @@
-"""The deviations in docs/reference/posix.md that follow from the kernel's FUSE interface.
+"""The deviations in docs/reference/deviations.md that follow from the kernel's FUSE interface.
 
 A test fails if a kernel or the mount behaves otherwise, also if that is an improvement.
 """

@@ -1,6 +1,7 @@
 """A job that runs out of space replaces no checkpoint, whichever MPI library it uses.
 
-LEASEFS_MPI_PREFIXES names further installations, separated by colons; see docs/reference/posix.md.
+LEASEFS_MPI_PREFIXES names further installations, separated by colons;
+see docs/design/fault-tests.md.
 """
 
 import errno

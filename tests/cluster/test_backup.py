@@ -1,4 +1,4 @@
-"""`leasefs metadata backup` and `restore`, as docs/operations.md describes them."""
+"""`leasefs metadata backup` and `restore`, as docs/recovery.md describes them."""
 
 import os
 

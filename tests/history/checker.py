@@ -1,4 +1,4 @@
-"""Checks a history against the promises. docs/guarantees.md maps the rules to the promises."""
+"""Checks a history against the promises. docs/design/fault-tests.md maps the rules to them."""
 
 import collections
 import concurrent.futures

@@ -1,4 +1,4 @@
-"""What the running kernel can do. docs/clients.md lists what older ones lack."""
+"""What the running kernel can do. docs/reference/mount-options.md lists what older ones lack."""
 
 import mmap
 import os
