@@ -100,7 +100,7 @@ class ReplicaComparison {
          ++stripe) {
       if (versions[stripe] == 0) continue;
       uint32_t usable_count = 0;
-      for (const auto& [server_id, state] : placement.stripes[stripe].replicas) {
+      for (const auto& [server_id, state, shard_index] : placement.stripes[stripe].replicas) {
         if (state != pb::REPLICA_IN_SYNC || !servers_[server_id].is_up()) continue;
         ++usable_count;
         add_inspection({&layout, &problems, stripe, server_id});
@@ -109,7 +109,7 @@ class ReplicaComparison {
       if (usable_count == 0) {
         // A retired or syncing replica may have the data.
         searches_[{layout.attributes().file_id(), stripe}] = {&problems, {}, unavailable_names_};
-        for (const auto& [server_id, state] : placement.stripes[stripe].replicas) {
+        for (const auto& [server_id, state, shard_index] : placement.stripes[stripe].replicas) {
           if (servers_[server_id].is_up()) add_inspection({&layout, &problems, stripe, server_id});
         }
       } else if (usable_count < layout.mirror_count()) {

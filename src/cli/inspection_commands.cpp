@@ -78,7 +78,7 @@ Json describe_stripes(const Placement& placement, const pb::FileView& view,
     const int index = rows.size();
     Json row{{"stripe", index},
              {"version", index < view.stripe_versions_size() ? view.stripe_versions(index) : 0}};
-    for (const auto& [server_id, state] : stripe.replicas) {
+    for (const auto& [server_id, state, shard_index] : stripe.replicas) {
       row["servers"].push_back(names[server_id]);
       row["states"].push_back(format_enumerator(pb::ReplicaState_Name(state)));
     }

@@ -29,6 +29,7 @@ struct Placement {
   uint64_t epoch = 0;
   uint32_t stripe_unit = kDefaultStripeUnit;
   pb::Compression compression = pb::COMPRESSION_UNSPECIFIED;
+  RedundancyScheme scheme;
   StripeMap stripes;
 
   [[nodiscard]] Striping get_striping() const {

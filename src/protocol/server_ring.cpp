@@ -24,13 +24,15 @@ Result<std::shared_ptr<const ServerRing>> ServerRing::decode_ring(const pb::Serv
   const uint32_t slot_count = message.server_ids_size();
   const auto& sizes = message.domain_sizes();
   if (slot_count == 0 || slot_count > kMaxSlotCount || std::ranges::count(sizes, 0U) > 0 ||
-      (!sizes.empty() && std::accumulate(sizes.begin(), sizes.end(), uint64_t{0}) != slot_count)) {
+      (!sizes.empty() && std::accumulate(sizes.begin(), sizes.end(), uint64_t{0}) != slot_count) ||
+      (message.group_size() != 0 && (!sizes.empty() || slot_count % message.group_size() != 0))) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "malformed server ring: slot_count={}, domain_count={}", slot_count,
-                      sizes.size());
+                      "malformed server ring: slot_count={}, domain_count={}, group_size={}",
+                      slot_count, sizes.size(), message.group_size());
   }
   auto ring = std::make_shared<ServerRing>();
   ring->id_ = message.ring_id();
+  ring->group_size_ = message.group_size();
   ring->slots_.reserve(slot_count);
   for (int domain = 0; ring->slots_.size() < slot_count; ++domain) {
     const auto start = static_cast<uint16_t>(ring->slots_.size());
@@ -45,6 +47,7 @@ Result<std::shared_ptr<const ServerRing>> ServerRing::decode_ring(const pb::Serv
 
 void ServerRing::encode_ring(pb::ServerRing& message) const {
   message.set_ring_id(id_);
+  message.set_group_size(group_size_);
   message.mutable_server_ids()->Reserve(static_cast<int>(slots_.size()));
   for (uint32_t index = 0; const Slot& slot : slots_) {
     message.add_server_ids(slot.server_id);
@@ -55,9 +58,12 @@ void ServerRing::encode_ring(pb::ServerRing& message) const {
 
 Result<RingWindow> ServerRing::decode_window(const pb::RingWindow& message) const {
   const uint32_t slot_count = slots_.size();
+  const bool has_valid_set = has_groups() ? message.replica_count() == group_size_ &&
+                                                message.first_slot() % group_size_ == 0
+                                          : message.replica_count() <= kMaxMirrorCount;
   if (message.first_slot() >= slot_count || message.slot_step() > slot_count ||
       std::gcd(message.slot_step(), slot_count) != 1 || message.first_round() > UINT16_MAX ||
-      message.replica_count() == 0 || message.replica_count() > kMaxMirrorCount ||
+      message.replica_count() == 0 || !has_valid_set ||
       message.replica_count() * min_distance_ > slot_count) {
     return make_error(ErrorCode::kInvalidArgument,
                       "first_slot={}, slot_step={}, first_round={} and replica_count={} do not fit "
@@ -98,6 +104,13 @@ StripeList ServerRing::find_stripes(RingWindow window, uint32_t stripe_count,
   StripeList stripes;
   for (uint32_t slot = 0; slot < slot_count; ++slot) {
     if (slots_[slot].server_id != server_id) continue;
+    if (has_groups()) {
+      for (uint32_t stripe = (slot + slot_count - window.first_slot) % slot_count / group_size_;
+           stripe < stripe_count; stripe += slot_count / group_size_) {
+        stripes.push_back(stripe);
+      }
+      continue;
+    }
     const uint32_t inverse_step =
         compute_modular_inverse(window.slot_step, static_cast<int32_t>(slot_count));
     for (uint32_t first_stripe = 0; first_stripe < stripe_count; first_stripe += slot_count) {

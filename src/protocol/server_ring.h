@@ -8,11 +8,9 @@
 #include <vector>
 
 #include "protocol/limits.h"
-#include "protocol/types.pb.h"
+#include "protocol/redundancy_scheme.h"
 
 namespace leasefs {
-
-inline constexpr uint32_t kMaxMirrorCount = 8;
 
 // Indexes of stripes in ascending order.
 using StripeList = absl::InlinedVector<uint32_t, 16>;
@@ -38,6 +36,9 @@ class ServerRing {
   [[nodiscard]] uint64_t get_id() const { return id_; }
   [[nodiscard]] uint32_t get_slot_count() const { return slots_.size(); }
   [[nodiscard]] ServerId get_server_id(uint32_t slot) const { return slots_[slot].server_id; }
+  // True for the ring of an erasure-coded file; see pb::ServerRing.
+  [[nodiscard]] bool has_groups() const { return group_size_ != 0; }
+  [[nodiscard]] uint32_t get_group_size() const { return group_size_; }
   // The distance between the replicas of a stripe is at least the size of the largest domain.
   [[nodiscard]] uint32_t get_min_distance() const { return min_distance_; }
   [[nodiscard]] uint32_t count_distances(uint32_t replica_count) const;
@@ -46,6 +47,12 @@ class ServerRing {
   template <typename Visitor>
   void visit_servers(RingWindow window, uint32_t stripe, Visitor visit) const {
     const uint32_t slot_count = slots_.size();
+    if (has_groups()) {
+      const uint32_t first_slot = (window.first_slot + stripe * group_size_) % slot_count;
+      for (uint32_t index = 0; index < group_size_; ++index)
+        visit(get_server_id(first_slot + index));
+      return;
+    }
     const Round round = describe_round(window, stripe / slot_count);
     uint32_t slot = (window.first_slot + stripe % slot_count * window.slot_step) % slot_count;
     for (uint32_t replica = 0; replica < window.replica_count; ++replica) {
@@ -86,6 +93,7 @@ class ServerRing {
   uint64_t id_ = 0;
   std::vector<Slot> slots_;
   uint32_t min_distance_ = 1;
+  uint32_t group_size_ = 0;
 };
 
 pb::RingWindow encode_window(RingWindow window, uint32_t stripe_count);

@@ -16,7 +16,12 @@ const StripePlacement StripeMap::operator[](uint32_t stripe) const {
   if (const StripePlacement* stored = explicit_stripes_.find_element(stripe)) {
     placement = *stored;
   } else if (ring_ != nullptr) {
-    ring_->visit_servers(window_, stripe, [&](ServerId id) { placement.replicas.push_back({id}); });
+    auto& replicas = placement.replicas;
+    replicas.reserve(window_.replica_count);
+    ring_->visit_servers(window_, stripe, [&](ServerId id) {
+      const auto shard_index = static_cast<uint32_t>(ring_->has_groups() ? replicas.size() : 0);
+      replicas.push_back({.server_id = id, .shard_index = shard_index});
+    });
   }
   return placement;
 }
@@ -58,7 +63,7 @@ std::vector<ServerId> StripeMap::list_servers() const {
 }
 
 bool StripeMap::has_server(ServerId server_id) const {
-  if (ring_ == nullptr) return !find_stripes(server_id).empty();
+  if (ring_ == nullptr || ring_->has_groups()) return !find_stripes(server_id).empty();
   // Every round names each of the ring's servers, and one of these rounds has no explicit stripe.
   const uint64_t stripe_count = (get_explicit_stripes().size() + 1) * ring_->get_slot_count();
   if (size() <= stripe_count) return !find_stripes(server_id).empty();
@@ -77,7 +82,7 @@ std::vector<uint32_t> StripeMap::count_writable_replicas() const {
   };
   if (ring_ != nullptr) {
     // A complete round uses each slot once for each replica.
-    const uint32_t round_count = size() / ring_->get_slot_count();
+    const uint32_t round_count = ring_->has_groups() ? 0 : size() / ring_->get_slot_count();
     for (uint32_t slot = 0; round_count > 0 && slot < ring_->get_slot_count(); ++slot) {
       get_count(ring_->get_server_id(slot)) += round_count * window_.replica_count;
     }

@@ -12,12 +12,15 @@ namespace leasefs {
 struct ReplicaPlacement {
   ServerId server_id = 0;
   pb::ReplicaState state = pb::REPLICA_IN_SYNC;
+  uint32_t shard_index = 0;
 
   [[nodiscard]] bool is_writable() const { return state != pb::REPLICA_RETIRED; }
   bool operator==(const ReplicaPlacement&) const = default;
 };
 
 struct StripePlacement {
+  // At most one per server. Those of an erasure-coded stripe start with one for each shard index,
+  // in that order. An index may have further replicas, and may have none that is writable.
   absl::InlinedVector<ReplicaPlacement, 2> replicas;
   // The last epoch in which a server started to receive this stripe's writes. Acknowledgements
   // under an earlier epoch must be confirmed again.

@@ -92,7 +92,7 @@ class MergeMonitor {
       if (stripe.changed_epoch <= previous.epoch) continue;
       const StripePlacement previous_stripe = previous.stripes[index];
       Merge& merge = merges_[{file.id, index}];
-      for (const auto& [id, state] : stripe.replicas) {
+      for (const auto& [id, state, shard_index] : stripe.replicas) {
         if (state == pb::REPLICA_IN_SYNC) {
           merge.source_ids.insert(id);
           merge.targets.erase(id);
@@ -131,7 +131,7 @@ class MergeMonitor {
       };
       if (!has_stalled(merge, target_ids) || std::ranges::all_of(target_ids, is_complete)) continue;
       Rollback rollback{.file_id = file_id, .stripe = index, .source_ids = merge.source_ids};
-      for (const auto& [id, state] : stripe.replicas) {
+      for (const auto& [id, state, shard_index] : stripe.replicas) {
         if (std::ranges::count(target_ids, id) > 0) {
           add_state_change(record, file_id, index, id, pb::REPLICA_IN_SYNC);
           if (is_interrupted(merge, id)) rollback.interrupted_ids.push_back(id);
@@ -466,7 +466,7 @@ void ReplicaTracker::record_sync(const File& file, uint32_t stripe, ServerId ser
 void ReplicaTracker::mark_unmerged_replicas(const File& file, uint32_t stripe,
                                             stored::Record& record) const {
   if (!may_have_missed_batches(file, stripe)) return;
-  for (const auto& [id, state] : file.placement.stripes[stripe].replicas) {
+  for (const auto& [id, state, shard_index] : file.placement.stripes[stripe].replicas) {
     if (state == pb::REPLICA_IN_SYNC &&
         get_recovery(file.id, stripe).unmerged_server_ids.contains(id)) {
       add_state_change(record, file.id, stripe, id, pb::REPLICA_SYNCING);
@@ -486,7 +486,7 @@ std::optional<Placement> ReplicaTracker::plan_merges(const File& file) {
     }
     StripePlacement stripe = file.placement.stripes[index];
     ServerId source_id = 0;
-    for (const auto& [id, state] : stripe.replicas) {
+    for (const auto& [id, state, shard_index] : stripe.replicas) {
       if (!recovery.unmerged_server_ids.contains(id)) continue;
       const RegisteredServer& server = servers_.get_server(id);
       if (state == pb::REPLICA_SYNCING && server.is_up() &&
@@ -500,7 +500,7 @@ std::optional<Placement> ReplicaTracker::plan_merges(const File& file) {
     }
     if (recovery.unmerged_server_ids.erase(source_id) > 0) {
       // A last replica in sync may have restarted after the copy of the source ended without it.
-      for (const auto& [id, state] : stripe.replicas) {
+      for (const auto& [id, state, shard_index] : stripe.replicas) {
         if (state == pb::REPLICA_IN_SYNC && term_.state.get_server(id).may_lack_batches() &&
             has_restarted_under_writer(term_.state, file, id) && !has_synced(file.id, index, id)) {
           recovery.unmerged_server_ids.insert(id);

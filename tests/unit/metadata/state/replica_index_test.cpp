@@ -57,7 +57,7 @@ void scan_stripe(const File& file, uint32_t stripe, absl::FunctionRef<bool(Serve
     return;
   }
   uint32_t available_count = 0;
-  for (const auto& [id, replica_state] : replicas) {
+  for (const auto& [id, replica_state, shard_index] : replicas) {
     const bool is_syncing = replica_state == pb::REPLICA_SYNCING;
     summary.file_ids[id].insert(file.id);
     auto& [replica_count, estimated_bytes, syncing_bytes] = summary.loads[id];
