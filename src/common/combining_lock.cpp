@@ -95,6 +95,12 @@ void CombiningLock::stop() {
   dedicated_thread_.join();
 }
 
+Duration CombiningLock::get_busy_time() {
+  const MutexLock guard(queue_mutex_);
+  if (!is_locked_.load(std::memory_order_relaxed)) return busy_time_;
+  return busy_time_ + (std::chrono::steady_clock::now() - acquisition_time_);
+}
+
 void CombiningLock::spin_while_locked() const {
   if (is_handed_over_.load(std::memory_order_relaxed)) return;
   for (int count = 0; count < kSpinCount && is_locked_.load(std::memory_order_relaxed); ++count) {
@@ -106,6 +112,7 @@ bool CombiningLock::acquire_or_enqueue(Callback& section, Priority priority) {
   MutexLock guard(queue_mutex_);
   if (!is_locked_.load(std::memory_order_relaxed)) {
     is_locked_.store(true, std::memory_order_relaxed);
+    acquisition_time_ = std::chrono::steady_clock::now();
     return true;
   }
   if (priority != Priority::kNormal) has_overtaking_section_.store(true, std::memory_order_relaxed);
@@ -163,6 +170,7 @@ bool CombiningLock::run_slice() {
       is_released = batch_.empty() && overtaking_sections.empty();
       if (is_released) {
         deferred = take_deferred();
+        busy_time_ += std::chrono::steady_clock::now() - acquisition_time_;
         is_handed_over_.store(false, std::memory_order_relaxed);
         is_locked_.store(false, std::memory_order_relaxed);
         break;

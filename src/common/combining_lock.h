@@ -57,6 +57,8 @@ class CombiningLock {
   void stop();
   // Destroys the deferred callbacks. Returns false if there were none.
   bool discard_deferred() { return !take_deferred().empty(); }
+  // Returns the total time for which the lock has been held.
+  [[nodiscard]] Duration get_busy_time();
 
  private:
   // Spins briefly before it sleeps.
@@ -100,6 +102,8 @@ class CombiningLock {
   std::deque<QueuedSection> queue_ ABSL_GUARDED_BY(queue_mutex_);
   std::deque<QueuedSection> priority_queue_ ABSL_GUARDED_BY(queue_mutex_);
   std::vector<QueuedSection> urgent_queue_ ABSL_GUARDED_BY(queue_mutex_);
+  std::chrono::steady_clock::time_point acquisition_time_ ABSL_GUARDED_BY(queue_mutex_);
+  Duration busy_time_ ABSL_GUARDED_BY(queue_mutex_){};  // Up to the last release.
   // These two are written under `queue_mutex_`, and read without it.
   alignas(64) std::atomic<bool> is_locked_ = false;
   std::atomic<bool> has_overtaking_section_ = false;

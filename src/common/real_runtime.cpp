@@ -326,6 +326,10 @@ void RealRuntime::run_locked(Callback callback) {
   implementation_->get_lock().run_urgently(std::move(callback));
 }
 
+Duration RealRuntime::get_busy_time() const {
+  return implementation_->get_lock().get_busy_time();
+}
+
 void RealRuntime::submit_callback(Callback callback) {
   implementation_->get_lock().submit(std::move(callback));
 }

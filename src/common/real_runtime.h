@@ -60,6 +60,9 @@ class RealRuntime final : public Runtime {
     return slot.take_value();
   }
 
+  // Returns the total time for which the mutex has been held.
+  [[nodiscard]] Duration get_busy_time() const;
+
   // Joins the I/O threads. No timer or network callback runs afterwards.
   void stop();
 
