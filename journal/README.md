@@ -147,6 +147,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [history-checker](history-checker.md) | Rules that need no search | Detects 7 of 9 disabled mechanisms from the outside |
 | [test-review](test-review.md) | Changed tests are reviewed by a model that wrote none of them | Loosened checks were restored, and found a breach of P2 |
 | [source-tree](source-tree.md) | Subdirectories, one backoff and task group, an annotated mutex | Lock errors fail the build; one allocator mismatch was introduced and fixed |
+| [manual](manual.md) | Pages by task, with exact rules and internals in directories of their own | An operator reads 9,000 words, from 45,000 |
 | [mpi-io-settings](mpi-io-settings.md) | Hints for ROMIO in the packages | Behind 2 ms, MPICH at 59 to 77% of `pwrite`, from 10 to 13%; the default is unchanged |
 | [release-checks](release-checks.md) | Compilers run at idle priority beside the tests | CI in under 20 minutes |
 | [ci-time](ci-time.md) | More workers, the longest tests first, unity builds, shared caches | Half the compile time, and a third of that of clang-tidy |

@@ -86,6 +86,12 @@ def test_links_of_the_manual_stay_within_the_packaged_files():
     assert links and not dead_links
 
 
+@pytest.mark.parametrize("pattern, max_word_count", [("README.md", 1000), ("docs/*.md", 12000)])
+def test_manual_stays_within_its_word_limit(pattern, max_word_count):
+    word_count = sum(len(page.read_text().split()) for page in SOURCE_DIRECTORY.glob(pattern))
+    assert 0 < word_count <= max_word_count
+
+
 @pytest.mark.parametrize("version, prefix", [("3.5.30", "--experimental-"), ("3.6.0", "--"),
                                              ("3.10.1", "--")])
 def test_etcd_flag_follows_the_version(cluster, work_directory, version, prefix):
