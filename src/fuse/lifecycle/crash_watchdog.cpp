@@ -26,7 +26,7 @@ namespace {
 
 constexpr pid_t kProcessIdLimit = 1 << 22;  // The kernel's PID_MAX_LIMIT.
 constexpr size_t kSlotCount = 1 << 16;      // For the threads that read requests.
-constexpr int kDaemonCheckIntervalMs = 1000;
+constexpr int kDaemonCheckIntervalMs = 100;
 constexpr int kSlotScanIntervalMs = 100;
 constexpr unsigned kRankCheckTimeoutSeconds = 1;
 
@@ -39,6 +39,12 @@ struct RequestSlot {
 bool is_daemon_ending(int daemon_status) {
   const ThreadStatus status = ThreadStatus::read_descriptor(daemon_status);
   return status.is_zombie() || status.get_number("CoreDumping") != 0;
+}
+
+// True after `umount -f`. A blocking poll would wake the watchdog for each request.
+bool is_connection_aborted(int device) {
+  pollfd connection{.fd = device};
+  return poll(&connection, 1, 0) == 1;
 }
 
 // Inspecting a process needs the lock of its address space, whose holder may be waiting for the
@@ -185,7 +191,8 @@ void CrashWatchdog::run_watchdog(int device, int input, int daemon_status) const
   closefrom(last_kept + 1);
   std::ignore = chdir("/");
   pollfd event{.fd = input, .events = POLLIN};
-  while (poll(&event, 1, kDaemonCheckIntervalMs) <= 0 && !is_daemon_ending(daemon_status)) {
+  while (poll(&event, 1, kDaemonCheckIntervalMs) <= 0 && !is_daemon_ending(daemon_status) &&
+         !is_connection_aborted(device)) {
   }
   kill_writing_ranks();
   kill_reading_ranks();

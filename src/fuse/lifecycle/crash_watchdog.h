@@ -4,7 +4,8 @@
 // which Open MPI ignores, and the job would report a file with holes as saved. It keeps /dev/fuse
 // open until it has sent the signals, so no call of a rank returns before that. See
 // journal/incomplete-mark.md. The same applies to a rank that still has a read-only descriptor,
-// because its MPI_File_read would succeed without data.
+// because its MPI_File_read would succeed without data. After `umount -f` the kernel fails the
+// calls at once, and the signals follow within 0.1 s, also if the daemon is stopped.
 //
 // It then fails the kernel's requests until the daemon has exited. A thread that invalidates pages
 // waits uninterruptibly for their write-back, and would keep the daemon and the connection alive.
