@@ -37,14 +37,27 @@ def test_holes_of_a_crashed_writer_are_copied_except_over_a_file_by_get(
     machines.run_command(BINARY, "get", "/new", local_path, mount_index=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the kernel answers EXDEV itself, and the copy is an ordinary read")
+@pytest.mark.parametrize("offset, size, write_count",
+                         [(1 << 20, 4, 1), (4, 1020, 1), (1 << 20, 1 << 20, 2)],
+                         ids=["large_hole", "small_hole", "overwrite"])
 def test_move_of_a_crashed_writers_holes_to_another_file_system_fails(
-        machines: Machines, work_directory: Path) -> None:
+        machines: Machines, work_directory: Path, offset: int, size: int, write_count: int) -> None:
+    root = machines.paths[1]
     with interrupt_writer(machines, signal.SIGKILL):
-        write_bytes_at(machines.paths[1] / "new", 1 << 20, b"tail")
+        for _ in range(write_count):
+            write_bytes_at(root / "new", offset, b"t" * size)
     result = machines.run_command("mv", "new", work_directory / "moved", mount_index=1, check=False)
-    assert result.returncode != 0 and (machines.paths[1] / "new").exists()
+    assert result.returncode != 0 and (root / "new").exists()
+
+    (root / "run").mkdir()
+    (root / "run/complete").write_bytes(b"complete")
+    (root / "new").rename(root / "run/new")
+    assert machines.run_command("mv", "run", work_directory, mount_index=1, check=False).returncode
+    assert [path.name for path in (root / "run").iterdir()] == ["new"]
+    machines.run_command("ln", "run/new", "link", mount_index=1)
+    machines.run_command("rm", "link", mount_index=1)
+    machines.cluster.run_command("accept-loss", "/run/new")
+    machines.run_command("mv", "run/new", work_directory / "moved", mount_index=1)
 
 
 def test_log_of_a_crashed_writer_can_be_copied(machines: Machines) -> None:
@@ -55,3 +68,11 @@ def test_log_of_a_crashed_writer_can_be_copied(machines: Machines) -> None:
     for program in ["cp", "rsync"]:
         machines.run_command(program, "log", program, mount_index=1)
         assert (machines.paths[1] / program).read_bytes() == b"saved"
+
+
+def test_file_of_a_crashed_writer_without_holes_can_be_moved(machines: Machines,
+                                                             work_directory: Path) -> None:
+    with interrupt_writer(machines, signal.SIGKILL):
+        write_bytes_at(machines.paths[1] / "new", 0, b"t" * 10000)
+    machines.run_command("mv", "new", work_directory / "moved", mount_index=1)
+    assert (work_directory / "moved").read_bytes() == b"t" * 10000

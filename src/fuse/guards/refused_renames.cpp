@@ -1,5 +1,7 @@
 #include "fuse/guards/refused_renames.h"
 
+#include <csignal>
+
 #include "fuse/operations/operations.h"
 
 namespace leasefs::fuse {
@@ -45,6 +47,32 @@ Status RefusedRenames::check_open(const Request& request, const pb::Open::Reques
                     "file {} is not opened, because the caller is about to copy file {} over the "
                     "target of a rename that was refused for lost writes",
                     file_id, refusal.source_id);
+}
+
+void RefusedRenames::record_sparse_copy(const Request& request, uint64_t file_id) {
+  const pid_t thread_id = request.get_thread_id();
+  if (thread_id == 0) return;  // It stands for every thread of another PID namespace.
+  const MutexLock lock(mutex_);
+  if (!copied_file_ids_.contains(thread_id)) {
+    absl::erase_if(copied_file_ids_,
+                   [](const auto& entry) { return kill(entry.first, 0) != 0 && errno == ESRCH; });
+  }
+  copied_file_ids_[thread_id].insert(file_id);
+}
+
+Status RefusedRenames::check_removal(const Request& request, const pb::Location& location) {
+  const pid_t thread_id = request.get_thread_id();
+  if (const MutexLock lock(mutex_); !copied_file_ids_.contains(thread_id)) return {};
+  ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, location));
+  const MutexLock lock(mutex_);
+  if (!attributes.may_be_incomplete() ||
+      !copied_file_ids_[thread_id].contains(attributes.file_id())) {
+    return {};
+  }
+  return make_error(ErrorCode::kDataLost,
+                    "file {} is not removed, because the caller has copied it, and its holes may "
+                    "be lost writes; run `leasefs accept-loss` on it to move it",
+                    attributes.file_id());
 }
 
 }  // namespace leasefs::fuse

@@ -2,9 +2,13 @@
 //
 // Python's shutil.move() copies after any error of rename(). It empties the target before its first
 // read, so no error of a read could save that file.
+//
+// The kernel itself refuses a rename to another file system. `mv` then copies the file, asking for
+// its holes, and removes it. The copy has no loss state, so that removal fails.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <chrono>
 
@@ -26,6 +30,11 @@ class RefusedRenames {
   // read-only open of the source instead.
   Status check_open(const Request& request, const pb::Open::Request& message);
 
+  // Call it when the caller looks for the holes of a file that has some and may be incomplete.
+  void record_sparse_copy(const Request& request, uint64_t file_id);
+  // Fails if `location` is the source of such a copy by the caller, and still may be incomplete.
+  Status check_removal(const Request& request, const pb::Location& location);
+
  private:
   using Clock = std::chrono::steady_clock;
 
@@ -38,6 +47,9 @@ class RefusedRenames {
 
   Mutex mutex_;
   absl::flat_hash_map<pid_t, Refusal> refusals_ ABSL_GUARDED_BY(mutex_);  // By thread id.
+  // By thread id, until the thread has exited: `mv` copies a whole tree before it removes a file.
+  absl::flat_hash_map<pid_t, absl::flat_hash_set<uint64_t>> copied_file_ids_
+      ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace leasefs::fuse

@@ -154,6 +154,10 @@ Status remove_name(const Request& request, fuse_ino_t parent, const char* name) 
   pb::Remove::Request message;
   *message.mutable_location() = make_location(parent, name);
   message.set_is_directory(is_directory);
+  if (!is_directory) {
+    RETURN_IF_ERROR(
+        request.get_file_system().refused_renames.check_removal(request, message.location()));
+  }
   message.set_expected_file_id(find_looked_up_directory(request, parent, name));
   const auto reply = request.call(std::move(message));
   if (has_error(reply, ErrorCode::kWouldBlock)) return request.reply_stale_name();

@@ -6,6 +6,18 @@
 namespace leasefs::fuse {
 namespace {
 
+// Overwrites reduce hole_bytes, and the data servers find only whole blocks.
+Status record_copy_of_holes(const Request& request, FuseHandle& handle,
+                            const pb::Attributes& attributes) {
+  if (attributes.hole_bytes() == 0) {
+    ASSIGN_OR_RETURN(const auto offset,
+                     request.run_task(handle.file->seek(0, client::SeekTarget::kHole)));
+    if (offset.value_or(kMaxFileSize) >= attributes.size()) return {};
+  }
+  request.get_file_system().refused_renames.record_sparse_copy(request, handle.file_id);
+  return {};
+}
+
 Result<std::optional<uint64_t>> find_offset(const Request& request, FuseHandle& handle,
                                             uint64_t offset, client::SeekTarget target) {
   // A read() writes back the stores into a mapping first, but an lseek() does not.
@@ -15,6 +27,9 @@ Result<std::optional<uint64_t>> find_offset(const Request& request, FuseHandle& 
     ASSIGN_OR_RETURN(const auto attributes,
                      fetch_attributes(request, make_location(handle.file_id)));
     if (offset >= attributes.size()) return std::nullopt;
+    if (attributes.may_be_incomplete() && !handle.is_writable) {
+      RETURN_IF_ERROR(record_copy_of_holes(request, handle, attributes));
+    }
     if (may_have_stores || attributes.hole_bytes() == 0) {
       return target == client::SeekTarget::kData ? offset : attributes.size();
     }

@@ -138,6 +138,11 @@ fuse_entry_param make_entry(const pb::Attributes& attributes) {
   // tar takes a file without blocks for one hole, and reads none of it. But the file may have
   // uncommitted writes, or a hole_bytes that an earlier release has counted too high.
   if (status.st_blocks == 0 && attributes.size() > 0) status.st_blocks = 1;
+  // `mv` asks for holes, which RefusedRenames relies on, only if a whole block is missing.
+  if (attributes.may_be_incomplete()) {
+    status.st_blocks =
+        std::min(status.st_blocks, std::max<blkcnt_t>(status.st_size / S_BLKSIZE - 1, 1));
+  }
   status.st_atim = convert_to_timespec(attributes.access_time_ns());
   status.st_mtim = convert_to_timespec(attributes.modify_time_ns());
   status.st_ctim = convert_to_timespec(attributes.change_time_ns());
