@@ -6,7 +6,11 @@ namespace leasefs::metadata {
 
 Grace::Grace(Term& term) : term_(term), file_released_(term.runtime) {
   for (const auto& [client_id, client] : term.state.clients) {
-    if (client.identity.is_expired() || client.is_silent()) continue;
+    if (client.identity.is_expired()) continue;
+    if (client.is_silent()) {
+      unknown_reader_ids_.insert(client_id);
+      continue;
+    }
     unreclaimed_client_ids_.insert(client_id);
     for (const Layout* layout : term.state.prefetch_layouts(client.layout_ids)) {
       if (layout->is_writer()) ++unreclaimed_writer_counts_[layout->file_id];
@@ -22,7 +26,11 @@ Grace::Grace(Term& term) : term_(term), file_released_(term.runtime) {
 }
 
 void Grace::release_client(const Client& client) {
-  if (unreclaimed_client_ids_.erase(client.identity.client_id()) == 0) return;
+  const ClientId client_id = client.identity.client_id();
+  retention_end_time_ = get_retention_end_time();
+  unknown_reader_ids_.erase(client_id);
+  if (unreclaimed_client_ids_.erase(client_id) == 0) return;
+  if (client.is_silent() && !client.identity.is_expired()) unknown_reader_ids_.insert(client_id);
   for (const Layout* layout : term_.state.prefetch_layouts(client.layout_ids)) {
     if (layout->is_writer()) release_writer(layout->file_id);
   }
@@ -30,6 +38,12 @@ void Grace::release_client(const Client& client) {
     duration_ = term_.get_age();
     spdlog::info("grace has ended after {:.3f} s", convert_to_seconds(duration_));
   }
+}
+
+void Grace::forget_silent_readers() {
+  if (!unreclaimed_client_ids_.empty() || term_.state.retained_file_ids.empty()) return;
+  retention_end_time_ = get_retention_end_time();
+  unknown_reader_ids_.clear();
 }
 
 Task<> Grace::wait_until_may_stamp(FileId file_id) {

@@ -28,12 +28,26 @@ class Grace {
   }
   Task<> wait_until_may_stamp(FileId file_id);
 
+  // True while a client may have soft layouts that this term does not know: during grace, and then
+  // until each silent client has reclaimed or its lease has ended.
+  [[nodiscard]] bool has_unknown_readers() const {
+    return !unreclaimed_client_ids_.empty() || !unknown_reader_ids_.empty();
+  }
+  // Returns the current time while has_unknown_readers(), and then the time at which that ended.
+  [[nodiscard]] LocalTime get_retention_end_time() const {
+    return has_unknown_readers() ? term_.runtime.get_time() : retention_end_time_;
+  }
+  // A request needs the space of removed files, so they are no longer kept for silent clients.
+  void forget_silent_readers();
+
  private:
   void release_writer(FileId file_id);
 
   Term& term_;
   absl::flat_hash_set<ClientId> unreclaimed_client_ids_;
-  // The writable layouts of those clients. Until a client reclaims, its layouts can only be
+  absl::flat_hash_set<ClientId> unknown_reader_ids_;  // Silent clients without a reclaim.
+  LocalTime retention_end_time_ = term_.runtime.get_time();
+  // The writable layouts of unreclaimed clients. Until a client reclaims, its layouts can only be
   // removed.
   absl::flat_hash_map<FileId, size_t> unreclaimed_writer_counts_;
   Duration duration_ = 0s;

@@ -91,15 +91,15 @@ void UnlinkedFileGuard::prepare_record(const stored::Record& record) {
     for (const Layout* layout : soft_layouts.list_file_layouts(file_id)) {
       soft_layouts.move_to_record(*layout, preceding_record);
     }
-    if (grace_.get_unreclaimed_count() > 0) add_retention(preceding_record, file_id, true);
+    if (grace_.has_unknown_readers()) add_retention(preceding_record, file_id, true);
   }
   if (!preceding_record.mutations().empty()) term_.write_record(std::move(preceding_record));
 }
 
 Task<> UnlinkedFileGuard::release_after_grace() {
-  while (grace_.get_unreclaimed_count() > 0 || !term_.state.retained_file_ids.empty()) {
+  while (grace_.has_unknown_readers() || !term_.state.retained_file_ids.empty()) {
     co_await sleep_for(term_.runtime, kGracePollInterval);
-    if (grace_.get_unreclaimed_count() > 0) continue;
+    if (grace_.has_unknown_readers()) continue;
     stored::Record record;
     for (const FileId file_id : term_.state.retained_file_ids) {
       if (record.mutations_size() == kMaxReleasesPerRecord) break;

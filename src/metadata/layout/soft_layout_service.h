@@ -17,8 +17,8 @@ void reclaim_soft_layouts(Term& term, const Client& client, const pb::Connect::R
 // Moves `layout_id` into the journal if it is a soft layout, which invalidates pointers to it.
 void journal_soft_layout(Term& term, LayoutId layout_id);
 
-// Before a file loses its last name, moves its soft layouts into the journal. During grace some are
-// still unknown, so it also retains the file until grace ends.
+// Before a file loses its last name, moves its soft layouts into the journal. After a failover some
+// are unknown, so it also retains the file while Grace::has_unknown_readers().
 class UnlinkedFileGuard {
  public:
   UnlinkedFileGuard(Term& term, const Grace& grace);

@@ -4,7 +4,7 @@
 
 namespace leasefs::metadata {
 
-PendingDeletions::PendingDeletions(Term& term, const Grace& grace) : term_(term), grace_(grace) {
+PendingDeletions::PendingDeletions(Term& term, Grace& grace) : term_(term), grace_(grace) {
   // Only a layout or a retention keeps such a file. The order of the calls has no effect.
   for (const auto& [layout_id, layout] : term.state.layouts) {
     add_file(layout.file_id, /*is_inherited=*/true);
@@ -38,16 +38,12 @@ void PendingDeletions::add_file(FileId file_id, bool is_inherited) {
   const auto [position, is_new] = files_.try_emplace(file_id, file);
   if (is_new && !is_inherited) count_unlinked_bytes(state.files.at(file_id), 1);
   position->second.has_quota = !state.usage.list_quotas(compute_charge(state, file_id)).empty();
-  had_file_during_grace_ |= is_inherited || grace_.get_unreclaimed_count() > 0;
-}
-
-LocalTime PendingDeletions::get_grace_end_time() const {
-  const LocalTime now = term_.runtime.get_time();
-  return grace_.get_unreclaimed_count() > 0 ? now : now - term_.get_age() + grace_.get_duration();
+  had_file_during_grace_ |= is_inherited || grace_.has_unknown_readers();
 }
 
 Duration PendingDeletions::get_remaining_time(const PendingFile& file) const {
-  return std::max(file.unlink_time, get_grace_end_time()) + kTimeout - term_.runtime.get_time();
+  return std::max(file.unlink_time, grace_.get_retention_end_time()) + kTimeout -
+         term_.runtime.get_time();
 }
 
 void PendingDeletions::count_unlinked_bytes(const File& file, int sign) {
@@ -61,13 +57,16 @@ void PendingDeletions::count_unlinked_bytes(const File& file, int sign) {
 }
 
 bool PendingDeletions::has_file_unlinked_before(LocalTime time) const {
+  grace_.forget_silent_readers();
   return std::ranges::any_of(files_, [&](const auto& entry) {
     return entry.second.unlink_time <= time && get_remaining_time(entry.second) > 0s;
   });
 }
 
 bool PendingDeletions::has_deletion_delayed_by_failover() const {
-  return had_file_during_grace_ && term_.runtime.get_time() < get_grace_end_time() + kTimeout;
+  grace_.forget_silent_readers();
+  return had_file_during_grace_ &&
+         term_.runtime.get_time() < grace_.get_retention_end_time() + kTimeout;
 }
 
 Task<bool> PendingDeletions::wait_for_deletions() {
@@ -78,6 +77,7 @@ Task<bool> PendingDeletions::wait_for_deletions() {
   bool has_deletion = false;
   for (const auto& [file_id, file] : pending) {
     while (files_.contains(file_id)) {
+      grace_.forget_silent_readers();
       const Duration remaining_time = get_remaining_time(file);
       if (remaining_time <= 0s) break;
       co_await deleted_.wait(remaining_time);

@@ -10,18 +10,21 @@ namespace leasefs::metadata {
 class PendingDeletions {
  public:
   // A file that still exists this long after its last unlink is presumed to be in use. The time
-  // starts no earlier than the end of grace, which retains files and delays their handles' release.
+  // starts no earlier than the end of the retention after a failover; see Grace.
   static constexpr Duration kTimeout = 3s;
 
-  PendingDeletions(Term& term, const Grace& grace);
+  PendingDeletions(Term& term, Grace& grace);
+
+  // Call the following three only for a request that lacks space: they end the retention of files
+  // for silent clients.
 
   // Waits until each file under a quota that is pending now has been deleted or has timed out.
   // Returns true if one has been deleted.
   Task<bool> wait_for_deletions();
   [[nodiscard]] bool has_file_unlinked_before(LocalTime time) const;
-  // True until kTimeout after grace, if a file was pending during it. The RemovalTrackers may lack
-  // such a file: they count none from before a server's first heartbeat, and none for a whole
-  // grace.
+  // True until kTimeout after the retention, if a file was pending during it. The RemovalTrackers
+  // may lack such a file: they count none from before a server's first heartbeat, and none for a
+  // whole grace.
   [[nodiscard]] bool has_deletion_delayed_by_failover() const;
 
  private:
@@ -34,14 +37,12 @@ class PendingDeletions {
   void handle_effects(const Effects& effects);
   // Has no effect unless the file is regular, and has neither a name nor a trash entry.
   void add_file(FileId file_id, bool is_inherited);
-  // Returns the current time during grace.
-  [[nodiscard]] LocalTime get_grace_end_time() const;
   [[nodiscard]] Duration get_remaining_time(const PendingFile& file) const;
   // Adds the size of each replica, times `sign`, to the RemovalTracker of its server.
   void count_unlinked_bytes(const File& file, int sign);
 
   Term& term_;
-  const Grace& grace_;
+  Grace& grace_;
   bool had_file_during_grace_ = false;
   absl::btree_map<FileId, PendingFile> files_;
   Condition deleted_{term_.runtime};
