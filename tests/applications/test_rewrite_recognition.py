@@ -12,6 +12,7 @@ import pytest
 
 from applications import io_uring
 from applications.machines import Machines
+from cluster.workloads import MIB
 from support.cluster import Cluster
 from support.processes import pause_process, wait_until
 
@@ -68,8 +69,7 @@ def rename_and_read(machines: Machines) -> bytes:
     return (machines.paths[1] / "state").read_bytes()
 
 
-@pytest.mark.parametrize("is_reported", [True, pytest.param(False, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the end of unreported writes is unknown"))])
+@pytest.mark.parametrize("is_reported", [True, False])
 def test_header_update_does_not_replace_a_lost_tail(machines: Machines, is_reported: bool) -> None:
     (machines.paths[1] / "new").write_bytes(b"....")
     start_writer(machines)("os.pwrite(descriptor, b'LOST', 4)")
@@ -80,6 +80,54 @@ def test_header_update_does_not_replace_a_lost_tail(machines: Machines, is_repor
             assert rename_and_read(machines) == b"old"
     wait_until(lambda: machines.cluster.run_json_command("stat", "/new")["is_incomplete"],
                "mount 0 reports its loss")
+    assert rename_and_read(machines) == b"old"
+
+
+@pytest.mark.parametrize("header_size", [0, 2 * MIB])
+def test_rewrite_must_reach_the_end_of_a_crashed_writers_stored_batches(
+        machines: Machines, header_size: int) -> None:
+    cluster = machines.cluster
+    (machines.paths[1] / "new").write_bytes(os.urandom(header_size))
+    tail = os.urandom(64)
+    start_writer(machines)(f"os.pwrite(descriptor, {tail!r}, {3 * MIB})")
+    wait_until(lambda: sum(tail in path.read_bytes()
+                           for path in cluster.directory.glob("ds*/data/*.log")) == 2,
+               "both mirrors have stored the batch")
+    crash_writer_mount(machines)
+    wait_for_abort(machines)
+    write_in_place(machines, b"x" * (3 * MIB + len(tail) - 1))
+    assert rename_and_read(machines) == b"old"
+    cluster.kill_nodes(*cluster.list_nodes("ds"))
+    cluster.start_nodes(cluster.list_nodes("ds"))
+    write_in_place(machines, b"y")
+    assert rename_and_read(machines) == b"old"
+    write_in_place(machines, b"z" * (3 * MIB + len(tail)))
+    assert len(rename_and_read(machines)) == 3 * MIB + len(tail)
+
+
+@pytest.mark.parametrize("is_before_abort", [False, True])
+@pytest.mark.parametrize("committed_size, size", [(0, 8), (4, 8), (MIB, MIB)])
+def test_requeued_job_that_rewrites_in_place_replaces_its_file(
+        machines: Machines, committed_size: int, size: int, is_before_abort: bool) -> None:
+    (machines.paths[1] / "new").write_bytes(b"." * committed_size)
+    start_writer(machines)(f"os.pwrite(descriptor, b'LOST', {size - 4})")
+    crash_writer_mount(machines)
+    time.sleep(1)  # The metadata server notices the end of the connection.
+    if not is_before_abort:
+        wait_for_abort(machines)
+    write_in_place(machines, b"x" * size)
+    wait_for_abort(machines)
+    machines.cluster.kill_nodes(machines.cluster.get_active_metadata_server())
+    assert rename_and_read(machines) == b"x" * size
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="writes that never left the mount have no trace")
+def test_rewrite_must_reach_the_end_of_unsent_writes(machines: Machines) -> None:
+    start_writer(machines)(f"os.pwrite(descriptor, b'LOST', 8); "
+                           f"os.kill({machines.mounts[0].process.pid}, 9)")
+    wait_for_abort(machines)
+    write_in_place(machines, b"head")
     assert rename_and_read(machines) == b"old"
 
 

@@ -27,8 +27,9 @@ def list_replica_files(cluster: Cluster) -> set[str]:
 def test_each_kind_of_change_after_the_backup(start_cluster: StartCluster) -> None:
     cluster = start_cluster(data_servers=3, **OPTIONS)
     files = ExpectedFiles(cluster)
-    changed_paths = ["/appended", "/cut", "/emptied", "/overwritten", "/rewritten", "/sparse"]
-    for path in [*changed_paths, "/deleted", "/grown", "/renamed", "/unchanged"]:
+    changed_paths = ["/appended", "/cut", "/emptied", "/grown", "/overwritten", "/rewritten",
+                     "/sparse"]
+    for path in [*changed_paths, "/deleted", "/renamed", "/unchanged"]:
         create_file(files, path, 5 * MIB, stripe_count=3)
     create_file(files, "/first_written", 0, stripe_count=3)
     files.write_range("/sparse", 9 * MIB, 1000)
@@ -42,7 +43,7 @@ def test_each_kind_of_change_after_the_backup(start_cluster: StartCluster) -> No
         truncate_file(files, path, size)
     files.write_range("/rewritten", 0, 2 * MIB + 7)
     truncate_file(files, "/grown", 8 * MIB)
-    del files.contents["/grown"][5 * MIB:]  # No replica shows a growth, so it is undone.
+    del files.contents["/grown"][5 * MIB:]  # The replicas show the change, but not the size.
     cluster.run_command("mv", "/renamed", "/new_name")
     deleted_id = get_file_id(cluster, "/deleted")
     cluster.run_command("rm", "/deleted")
@@ -53,9 +54,9 @@ def test_each_kind_of_change_after_the_backup(start_cluster: StartCluster) -> No
 
     summary = restore_cluster(cluster, backup_path)
     assert [summary[f"{kind}_file_count"] for kind in
-            ("restored", "changed", "incomplete", "unknown")] == [3, 7, 1, 1]
+            ("restored", "changed", "incomplete", "unknown")] == [2, 8, 1, 1]
     names = [entry["name"] for entry in cluster.run_json_command("ls", "/")["entries"]]
-    assert names == ["grown", "renamed", "unchanged"]
+    assert names == ["renamed", "unchanged"]
     assert cluster.run_json_command("stat", "/unchanged") == unchanged_attributes
     assert get_lost_causes(cluster) == {"/deleted": "incomplete", "/first_written": "changed",
                                         **dict.fromkeys(changed_paths, "changed")}

@@ -4,6 +4,8 @@ import os
 import struct
 import time
 
+import pytest
+
 from cluster.restores import (StartCluster, get_file_id, get_lost_causes, list_lost_files,
                               restore_cluster, take_backup, wait_until_fsck_passes)
 from support.users import KeyHolder, expect_command_error, needs_root, run_as_user
@@ -70,6 +72,50 @@ def test_bytes_from_after_a_restriction_stay_private(start_cluster: StartCluster
         assert (path.stat().st_mode, path.stat().st_uid, path.stat().st_gid) == (0o100600, 0, 0)
         assert path.read_text() == "secret" and ACL_ATTRIBUTE not in os.listxattr(path)
         assert "Permission denied" in run_as_user(OTHER_USER, "cat", path).stderr
+
+
+@needs_root
+def test_restriction_of_an_unwritten_file_is_not_undone(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    mount = cluster.mount()
+    root, restricted_names = mount.path, ["acl", "chgrp", "chmod", "chown", "no_acl"]
+    for name in [*restricted_names, "touched", "widened"]:
+        (root / name).write_text("secret")
+        (root / name).chmod(0o640)
+    os.setxattr(root / "no_acl", ACL_ATTRIBUTE, ACL)
+    backup_path = take_backup(cluster)
+    os.setxattr(root / "acl", ACL_ATTRIBUTE, ACL)
+    os.removexattr(root / "no_acl", ACL_ATTRIBUTE)
+    os.chown(root / "chgrp", -1, OWNER)
+    os.chown(root / "chown", OWNER, -1)
+    (root / "chmod").chmod(0o600)
+    (root / "widened").chmod(0o644)
+    (root / "touched").touch()
+    mount.unmount()
+    later_backup_path = take_backup(cluster, "later.backup")
+    wait_until_fsck_passes(cluster)
+
+    restore_cluster(cluster, backup_path)
+    assert get_lost_causes(cluster) == {f"/{name}": "changed" for name in restricted_names}
+    restore_cluster(cluster, later_backup_path)
+    assert not list_lost_files(cluster)
+    path = cluster.mount().path / "chmod"
+    assert (path.read_text(), path.stat().st_mode) == ("secret", 0o100600)
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a directory has no replica")
+def test_restriction_of_a_directory_is_not_undone(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    mount = cluster.mount()
+    (mount.path / "closed").mkdir(0o755)
+    (mount.path / "closed/file").write_text("secret")
+    backup_path = take_backup(cluster)
+    (mount.path / "closed").chmod(0o700)
+    mount.unmount()
+    wait_until_fsck_passes(cluster)
+    restore_cluster(cluster, backup_path)
+    assert not run_as_user(OTHER_USER, "cat", cluster.mount().path / "closed/file").stdout
 
 
 def test_trash_entry_gets_its_retention_anew_unless_it_was_purged(

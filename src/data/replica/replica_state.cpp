@@ -118,6 +118,7 @@ bool ReplicaState::apply_record(const StripeRecord& record, std::vector<IndexCha
   } else if (record.second_operand == 0 || record.second_operand > summary_.min_epoch) {
     changes.emplace_back(Truncation{record.first_operand});
     if (record.first_operand == 0) summary_.lost_extents = nullptr;
+    for (auto& [layout_id, end] : summary_.aborted_ends) end = std::min(end, record.first_operand);
     summary_.min_epoch = std::max(summary_.min_epoch, record.second_operand);
     summary_.truncate_size = record.first_operand;
   }
@@ -160,8 +161,14 @@ void ReplicaState::add_lost_writes(const pb::LostWrites& message) {
 }
 
 void ReplicaState::abort_layouts(LayoutId first, LayoutId last) {
-  batches_.erase(batches_.lower_bound({first, 0, 0}),
-                 batches_.upper_bound({last, UINT64_MAX, UINT32_MAX}));
+  auto& ends = summary_.aborted_ends;
+  for (auto next = batches_.lower_bound({first, 0, 0});
+       next != batches_.end() && next->first.layout_id <= last;) {
+    const LayoutId layout_id = next->first.layout_id;
+    ends.insert_or_assign(layout_id, find_uncommitted_end(layout_id));
+    if (ends.size() > RecordSummary::kMaxLayoutCount) ends.erase(ends.begin());
+    next = batches_.erase(next, batches_.upper_bound({layout_id, UINT64_MAX, UINT32_MAX}));
+  }
   auto& finished = summary_.finished_transactions;
   finished.erase(finished.lower_bound(first), finished.upper_bound(last));
   auto& ranges = summary_.aborted_ranges;
@@ -194,6 +201,18 @@ uint64_t ReplicaState::count_uncommitted_extents() const {
   uint64_t extent_count = 0;
   for (const auto& [id, batch] : batches_) extent_count += batch->extents.size();
   return extent_count;
+}
+
+uint64_t ReplicaState::find_uncommitted_end(LayoutId layout_id) const {
+  const auto aborted = summary_.aborted_ends.find(layout_id);
+  uint64_t end = aborted != summary_.aborted_ends.end() ? aborted->second : 0;
+  for (auto next = batches_.lower_bound({layout_id, 0, 0});
+       next != batches_.end() && next->first.layout_id == layout_id; ++next) {
+    for (const Extent& extent : next->second->extents) {
+      end = std::max(end, extent.offset + extent.length);
+    }
+  }
+  return end;
 }
 
 bool ReplicaState::is_finished(BatchId id) const {

@@ -49,7 +49,7 @@ using IndexChange = std::variant<BatchPointer, Truncation, Relocation>;
 void apply_index_changes(const std::vector<IndexChange>& changes, ExtentIndex& index);
 
 // What the records up to `version` leave behind, apart from the visible extents. It is the same on
-// every replica.
+// every replica, except for `aborted_ends`.
 struct RecordSummary {
   static constexpr uint64_t kAborted = UINT64_MAX;
   // Beyond this count the oldest layouts are forgotten. That only lets a duplicate batch of such a
@@ -66,6 +66,8 @@ struct RecordSummary {
   // The last committed transaction of each layout.
   absl::btree_map<LayoutId, uint64_t> finished_transactions;
   absl::btree_map<LayoutId, LayoutId> aborted_ranges;  // First to last id; disjoint.
+  // For each aborted layout, the highest end of the batches that this replica had stored.
+  absl::btree_map<LayoutId, uint64_t> aborted_ends;
   // Of the file's latest loss, or null. Copies of the summary share it until one of them changes
   // it.
   std::shared_ptr<LostExtents> lost_extents;
@@ -92,6 +94,8 @@ class ReplicaState {
     return batches_;
   }
   [[nodiscard]] uint64_t count_uncommitted_extents() const;
+  // Returns the highest end of the layout's uncommitted or aborted batches, or 0.
+  [[nodiscard]] uint64_t find_uncommitted_end(LayoutId layout_id) const;
 
  private:
   bool commit_batches(const StripeRecord& record, std::vector<IndexChange>& changes);

@@ -240,12 +240,17 @@ pb::RecordSummary encode_summary(const RecordSummary& summary) {
     message.add_first_aborted_ids(first);
     message.add_last_aborted_ids(last);
   }
+  for (const auto& [layout_id, end] : summary.aborted_ends) {
+    message.add_aborted_end_layout_ids(layout_id);
+    message.add_aborted_ends(end);
+  }
   return message;
 }
 
 Result<RecordSummary> decode_summary(const pb::RecordSummary& message) {
   if (message.layout_ids_size() != message.finished_transactions_size() ||
-      message.first_aborted_ids_size() != message.last_aborted_ids_size()) {
+      message.first_aborted_ids_size() != message.last_aborted_ids_size() ||
+      message.aborted_end_layout_ids_size() != message.aborted_ends_size()) {
     return make_error(ErrorCode::kCorrupt, "the arrays of a record summary differ in length");
   }
   RecordSummary summary{.version = message.version(),
@@ -259,6 +264,9 @@ Result<RecordSummary> decode_summary(const pb::RecordSummary& message) {
   }
   for (int i = 0; i < message.first_aborted_ids_size(); ++i) {
     summary.aborted_ranges[message.first_aborted_ids(i)] = message.last_aborted_ids(i);
+  }
+  for (int i = 0; i < message.aborted_ends_size(); ++i) {
+    summary.aborted_ends[message.aborted_end_layout_ids(i)] = message.aborted_ends(i);
   }
   if (message.has_lost_writes()) {
     const auto writes = decode_lost_writes(message.lost_writes());

@@ -44,12 +44,19 @@ Task<Result<rpc::Response<pb::CheckRewrite>>> RewriteService::handle_check_rewri
     CO_ASSIGN_OR_RETURN(store, co_await target.replica->wait_for_version(request.min_version(),
                                                                          kRewriteVersionTimeout));
   }
-  if (!store || store->get_version() < request.min_version()) {
+  if ((store ? store->get_version() : 0) < request.min_version()) {
     co_return make_error(ErrorCode::kNotReady, "stripe {} of file {} lacks version {}",
                          request.stripe(), request.file_id(), request.min_version());
   }
-  const ReplicaStore::View view = co_await store->get_view();
   const auto reply = std::make_shared<pb::CheckRewrite::Reply>();
+  if (!store) {
+    reply->set_is_rewritten(is_stripe_rewritten(ExtentIndex(), request));
+    co_return *reply;
+  }
+  for (const LayoutId layout_id : request.unreported_layout_ids()) {
+    if (store->get_state().find_uncommitted_end(layout_id) > request.end_offset()) co_return *reply;
+  }
+  const ReplicaStore::View view = co_await store->get_view();
   Callback check = [reply, request, index = view.index] {
     reply->set_is_rewritten(is_stripe_rewritten(*index, request));
   };

@@ -72,6 +72,28 @@ Status check_extended_change(const Inode& inode, const pb::SetExtendedAttribute:
   return {};
 }
 
+// True if `next` may deny some user an access that `previous` permits.
+bool may_restrict_access(const stored::Attributes& previous, const stored::Attributes& next) {
+  return (previous.mode() & ~next.mode()) != 0 || previous.user_id() != next.user_id() ||
+         previous.group_id() != next.group_id() ||
+         previous.access_acl().SerializeAsString() != next.access_acl().SerializeAsString();
+}
+
+// Keeps a restore from undoing the record's change of `inode` unnoticed, if that restricts the
+// access or `is_growth`. The first mutation of `record` sets the attributes.
+void add_change_marker(stored::Record& record, const Term& term, const Inode& inode,
+                       bool is_growth = false) {
+  const File* file = term.state.find_file(inode.get_id());
+  // The marker would abort stale batches, which the restore of a later backup may need.
+  if (file == nullptr || file->stripes.get_entries().empty() || file->has_stale_batches ||
+      !(is_growth || may_restrict_access(inode.attributes, record.mutations(0).set_attributes()))) {
+    return;
+  }
+  stored::ChangeMarker& marker = *record.add_mutations()->mutable_add_change_marker();
+  marker.set_file_id(file->id);
+  marker.set_unused_id(term.allocate_id(record));
+}
+
 bool changes_only_size(const pb::SetAttributes::Request& request) {
   return !request.has_mode() && !request.has_user_id() && !request.has_group_id() &&
          !request.has_access_time_ns() && !request.has_modify_time_ns();
@@ -132,6 +154,7 @@ Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
     CO_RETURN_IF_ERROR(check_owner_change_quotas(term_.state, quota_grants_,
                                                  record.mutations(0).set_attributes()));
     CO_RETURN_IF_ERROR(directory_leases_.check_change(*inode));
+    bool is_growth = false;
     bool is_redundant = false;  // As when every rank of a job sets the same size.
     if (request.has_size()) {
       CO_ASSIGN_OR_RETURN(const File* file, check_resize(caller, *inode, request));
@@ -158,9 +181,11 @@ Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
           continue;
       }
       add_size_change(record, term_, *file, size, !request.grow_only());
+      is_growth = size > file->size;
       is_redundant = is_redundant_truncate(*file, size) && changes_only_size(request);
     }
     if (!is_redundant) CO_RETURN_IF_ERROR(sessions_.check_deadline(caller, request.location()));
+    add_change_marker(record, term_, *inode, is_growth);
     sessions_.write_outcome(caller, std::move(record), inode->get_id());
     co_return inode->get_id();
   }
@@ -241,6 +266,7 @@ Result<pb::SetExtendedAttribute::Reply> AttributeService::set_extended_attribute
       RETURN_IF_ERROR(check_metadata_space(term_));
     }
     *record.add_mutations()->mutable_set_attributes() = std::move(attributes);
+    add_change_marker(record, term_, *inode);
     sessions_.write_outcome(caller, std::move(record));
     return {};
   }

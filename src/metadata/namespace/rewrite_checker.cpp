@@ -17,6 +17,15 @@ constexpr size_t kMaxBackgroundCheckCount = 16;
 constexpr size_t kMaxRunningStripeCheckCount = 256;
 // A commit during a check invalidates its result.
 constexpr int kMaxRewriteCheckAttemptCount = 3;
+// Below this size, an overwrite of every byte may be the update of a header.
+constexpr uint64_t kMaxHeaderSize = kMiB;
+
+// Writes that never left a crashed client have no trace, so they may lie beyond the size.
+bool may_be_header_update(const File& file) {
+  const LossState& losses = get_losses(file);
+  return !losses.unreported_layout_ids.empty() && losses.lost_end == 0 &&
+         file.size < kMaxHeaderSize && file.growth_layout_id < losses.first_later_layout_id;
+}
 
 auto make_missing_rewrite_error(FileId file_id, uint32_t stripe) {
   return make_error(ErrorCode::kDataLost, "stripe {} of file {} is not rewritten", stripe, file_id);
@@ -55,6 +64,7 @@ bool RewriteChecker::may_be_rewritten(const File& file, bool are_writers_flushed
   const LossState& losses = get_losses(file);
   const uint64_t* checked_change_count = find_value(checked_change_counts_, file.id);
   if (!losses.has_loss() || file.size == 0 || file.size < losses.lost_end ||
+      may_be_header_update(file) ||
       (checked_change_count != nullptr && *checked_change_count == file.change_count)) {
     return false;
   }
@@ -108,8 +118,12 @@ Task<Status> RewriteChecker::check_file(const File& file) {
   request.set_first_layout_id(losses.first_later_layout_id);
   request.mutable_excluded_layout_ids()->Add(losses.excluded_layout_ids.begin(),
                                              losses.excluded_layout_ids.end());
+  request.mutable_unreported_layout_ids()->Add(losses.unreported_layout_ids.begin(),
+                                               losses.unreported_layout_ids.end());
+  // Any stripe may have the batches of an unreported writer.
+  const uint64_t end_offset = losses.unreported_layout_ids.empty() ? file.size : kMaxFileSize;
   const uint64_t stripe_count =
-      std::min<uint64_t>(striping.stripe_count, ((file.size - 1) / striping.stripe_unit) + 1);
+      std::min<uint64_t>(striping.stripe_count, ((end_offset - 1) / striping.stripe_unit) + 1);
   // Most files fail at their first byte, and the other servers then need not load an index.
   CO_RETURN_IF_ERROR(co_await check_stripe(request, 0));
   TaskGroup checks(term_.runtime, kMaxRunningStripeCheckCount);
@@ -121,7 +135,8 @@ Task<Status> RewriteChecker::check_file(const File& file) {
 
 Task<Status> RewriteChecker::check_stripe(pb::CheckRewrite::Request request, uint32_t stripe) {
   const File* file = term_.state.find_file(request.file_id());
-  if (file == nullptr || file->stripes[stripe].version == 0) {
+  const bool is_below_end = uint64_t{stripe} * request.stripe_unit() < request.end_offset();
+  if (file == nullptr || (is_below_end && file->stripes[stripe].version == 0)) {
     co_return make_missing_rewrite_error(request.file_id(), stripe);
   }
   request.set_stripe(stripe);

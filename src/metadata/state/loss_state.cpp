@@ -163,6 +163,10 @@ void RecordApplier::record_unclean_end(File& file, const Layout& layout,
 
 void RecordApplier::record_commit_after_loss(File& file, const Layout& layout,
                                              const stored::Commit& commit) {
+  if (commit.report_id() == 0 &&
+      (commit.end_offset() > file.size || file.allocation.hole_bytes > 0)) {
+    file.growth_layout_id = std::max(file.growth_layout_id, layout.first_layout_id);
+  }
   if (!get_losses(file).has_loss()) return;
   LossState& losses = *file.losses;
   if (commit.report_id() != 0) {

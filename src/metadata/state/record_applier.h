@@ -91,6 +91,7 @@ class RecordApplier {
 
   // state_restore.cpp: restores from a backup.
   void add_restore_fields(File& file, uint32_t stripe, StripeRecord& record);
+  Status add_change_marker(const stored::ChangeMarker& marker);
   Status adopt_replicas(const stored::AdoptReplicas& change);
   Status put_lost_file(const pb::LostFile& lost_file);
   void remove_lost_file(FileId file_id);

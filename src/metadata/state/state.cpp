@@ -224,6 +224,8 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
       return trim_records(mutation.trim_records());
     case Kind::kAdoptReplicas:
       return adopt_replicas(mutation.adopt_replicas());
+    case Kind::kAddChangeMarker:
+      return add_change_marker(mutation.add_change_marker());
     case Kind::kPutLostFile:
       return put_lost_file(mutation.put_lost_file());
     case Kind::kRemoveLostFile:

@@ -120,6 +120,9 @@ struct File {
   uint32_t lost_transaction_count = 0;
   std::unique_ptr<LossState> losses;  // Read it with get_losses().
   ClusterTime truncate_time = 0;      // Of the last truncate to 0.
+  // The latest descriptor whose commit has extended the file or filled a hole. It is 0 after the
+  // last writer has closed a file without a loss.
+  LayoutId growth_layout_id = 0;
   // Replicas have uncommitted batches from before a restore. Their abort record waits for the
   // file's next record, so that a later backup still matches the replicas until then.
   bool has_stale_batches = false;

@@ -68,6 +68,7 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
             .mirror_count = message.mirror_count(),
             .lost_transaction_count = message.lost_transaction_count(),
             .truncate_time = message.truncate_time(),
+            .growth_layout_id = message.growth_layout_id(),
             .has_stale_batches = message.has_stale_batches(),
             .restore_numbers = {message.restore_numbers().begin(), message.restore_numbers().end()},
             .released = decode_released_ranges(message.released()),

@@ -100,6 +100,7 @@ Status RecordApplier::remove_layout(const stored::RemoveLayout& change) {
   set_segments(file, *layout, {});
   if (layout->may_write && --file.open_transaction_count == 0) {
     state_.writable_file_ids.erase(file.id);
+    if (!get_losses(file).has_loss()) file.growth_layout_id = 0;
   }
   if (layout->is_executing) --file.execution_count;
   file.layout_ids.erase(layout_id);

@@ -30,6 +30,17 @@ void RecordApplier::add_restore_fields(File& file, uint32_t stripe, StripeRecord
   queue_abort_record(file, std::max(number * kRestoreIdGap, kRootId + 1) - 1);
 }
 
+Status RecordApplier::add_change_marker(const stored::ChangeMarker& marker) {
+  ASSIGN_OR_RETURN(File * file, get_file(marker.file_id()));
+  const auto& stripes = file->stripes.get_entries();
+  if (stripes.empty()) return {};
+  append_record(*file, stripes.front().index,
+                {.kind = pb::RECORD_ABORT, .first_operand = marker.unused_id()});
+  ++file->change_count;
+  effects_.files_with_new_records.push_back(file->id);
+  return {};
+}
+
 Status RecordApplier::adopt_replicas(const stored::AdoptReplicas& change) {
   ASSIGN_OR_RETURN(File * file, get_file(change.file_id()));
   std::map<uint32_t, Stripe> stripes;

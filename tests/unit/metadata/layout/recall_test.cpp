@@ -191,8 +191,9 @@ TEST_F(RecallTest, TruncateRecallsWritersBeyondTheNewSizeOnce) {
   EXPECT_FALSE(get_segments(truncated).overlaps({10, kMaxFileSize}, pb::IOMODE_WRITE));
   simulator_.run_for(1s);
   EXPECT_EQ(second_.changes.size(), 1);
+  // The abort is the change marker of the growth.
   EXPECT_THAT(data_servers_[0].files[layout.file_id()].begin()->second.record_kinds,
-              testing::ElementsAre(pb::RECORD_COMMIT, pb::RECORD_TRUNCATE));
+              testing::ElementsAre(pb::RECORD_COMMIT, pb::RECORD_ABORT, pb::RECORD_TRUNCATE));
 }
 
 TEST_F(RecallTest, RetriedOpenTruncatesOnce) {
