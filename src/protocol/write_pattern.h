@@ -32,8 +32,9 @@ struct WritePattern {
   [[nodiscard]] bool has_same_rows(const WritePattern& other) const;
 };
 
-// Per stamp lease.
+// Per stream of write calls, and per stamp lease.
 inline constexpr size_t kMaxPatternCount = 8;
+inline constexpr size_t kMaxLeasePatternCount = 256;
 using WritePatterns = absl::InlinedVector<WritePattern, 1>;
 
 // Returns the lowest offset in both patterns. If the search takes too many steps, returns an offset

@@ -32,20 +32,27 @@ bool LayoutState::is_ticket_valid() const {
 
 std::optional<Stamp> LayoutState::take_stamps(size_t count) {
   if (!may_stamp_) return std::nullopt;
-  const auto first = lease_->get_clock().take_stamps(version_.term, ticket_expiry_, count);
+  auto first = lease_->get_clock().take_stamps(version_.term, ticket_expiry_, count + 1);
   if (!first) return std::nullopt;
-  stamp_floor_ = *first + static_cast<ClusterTime>(count) - 1;
+  *first = round_to_ordinary_stamp(*first);
+  record_stamp(*first + static_cast<ClusterTime>(count) - 1, count > 1 || is_only_writer());
   return Stamp{version_.term, *first};
 }
 
 std::optional<Stamp> LayoutState::take_leased_stamps(size_t count, StampLeaseBounds bounds) {
   if (!may_stamp_ || bounds.term != version_.term) return std::nullopt;
-  bounds.start = std::max(bounds.start, stamp_floor_);
+  bounds.start = std::max(bounds.start, count > 1 ? stamp_floor_ : leased_stamp_floor_);
   bounds.expiry = std::min(bounds.expiry, ticket_expiry_);
-  const auto first = lease_->get_clock().take_leased_stamps(bounds, count);
+  auto first = lease_->get_clock().take_leased_stamps(bounds, count + 1);
   if (!first) return std::nullopt;
-  stamp_floor_ = *first + static_cast<ClusterTime>(count) - 1;
+  *first = round_to_leased_stamp(*first);
+  record_stamp(*first + static_cast<ClusterTime>(count) - 1, /*binds_leased_stamps=*/true);
   return Stamp{version_.term, *first};
+}
+
+void LayoutState::record_stamp(ClusterTime stamp, bool binds_leased_stamps) {
+  stamp_floor_ = std::max(stamp_floor_, stamp);
+  if (binds_leased_stamps) leased_stamp_floor_ = std::max(leased_stamp_floor_, stamp);
 }
 
 void LayoutState::adopt_stamp_margin(const pb::StampMargin& margin) {
@@ -73,7 +80,7 @@ bool LayoutState::needs_view(const pb::Layout& state, const SegmentSet& segments
 bool LayoutState::merge_state(pb::Layout& state) {
   if (state.has_view()) view_.merge_view(*state.mutable_view());
   lease_->get_clock().raise_stamp_floor(state.time());
-  stamp_floor_ = std::max(stamp_floor_, state.time());
+  record_stamp(state.time(), /*binds_leased_stamps=*/true);
   adopt_stamp_margin(state.stamp_margin());
   if (!status_) return false;
   const LayoutVersion version{state.term(), state.seqid()};

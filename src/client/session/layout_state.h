@@ -67,8 +67,11 @@ class LayoutState {
   [[nodiscard]] ClusterTime get_stamp_floor() const { return stamp_floor_; }
   // As StampClock::take_stamps(), and only if the metadata server allows it.
   std::optional<Stamp> take_stamps(size_t count);
-  // As StampClock::take_leased_stamps(). The stamps exceed the layout's earlier ones.
+  // As StampClock::take_leased_stamps(). The stamps exceed those of the layout's calls that have
+  // returned, and equal none of a running call.
   std::optional<Stamp> take_leased_stamps(size_t count, StampLeaseBounds bounds);
+  // Later stamps exceed `stamp`. Leased ones need not if its call waits for the margin.
+  void record_stamp(ClusterTime stamp, bool binds_leased_stamps);
   // A call outside a stamp lease returns only once its last stamp lies this far in the past.
   [[nodiscard]] Duration get_stamp_margin() const { return is_only_writer() ? 0s : stamp_margin_; }
   // Ignores a `margin` that is older than the current one.
@@ -138,6 +141,7 @@ class LayoutState {
   bool is_only_writer_ = false;
   bool may_stamp_ = false;
   ClusterTime stamp_floor_ = 0;  // The last stamp, or a later time from the metadata server.
+  ClusterTime leased_stamp_floor_ = 0;
   Duration stamp_margin_{};
   LayoutVersion stamp_margin_version_;
   std::string ticket_;

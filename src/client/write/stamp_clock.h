@@ -18,6 +18,15 @@ struct Stamp {
   auto operator<=>(const Stamp&) const = default;
 };
 
+// A leased call need not outrank an ordinary one that is still running, but equal stamps of one
+// layout must not overlap. So the stamp of a single piece is even, and odd under a lease.
+constexpr ClusterTime round_to_ordinary_stamp(ClusterTime time) {
+  return time + (time & 1);
+}
+constexpr ClusterTime round_to_leased_stamp(ClusterTime time) {
+  return time | 1;
+}
+
 // Stamps under a stamp lease lie between `start` and `expiry`, and may precede `latest` by
 // `margin`.
 struct StampLeaseBounds {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/write/pattern_union.h"
+
 namespace leasefs::client {
 namespace {
 
@@ -13,6 +15,9 @@ constexpr uint64_t kWindowFactor = 32;
 // A request counts as useful once this many calls have been covered after it.
 constexpr uint64_t kUsefulCallCount = 8;
 constexpr uint64_t kMaxRequiredMatchCount = 256;
+// After this many unpredicted ranges, a stream needs as many matches. The pieces of an unstructured
+// mesh match now and then by chance, and a lease would make all other pieces wait for the margin.
+constexpr uint64_t kIrregularMissCount = 16;
 // Calls of this size ask for a lease only beyond that many per second and client. Fewer wait for
 // the data servers rather than for the clock, and a request costs about as much as the waits that
 // it saves.
@@ -35,61 +40,36 @@ const WritePattern* find_same_rows(const WritePatterns& patterns, const WritePat
 
 }  // namespace
 
-std::optional<Stamp> StampLease::take_stamps(std::span<const WritePiece> pieces) {
-  const auto is_covered = [this](const WritePiece& piece) {
-    return piece.bytes.empty() || std::ranges::any_of(granted_, [&](const WritePattern& pattern) {
-             return pattern.contains(get_range(piece));
-           });
-  };
-  std::optional<Stamp> first;
-  if (pieces.size() <= kMaxPieceCount && std::ranges::all_of(pieces, is_covered)) {
-    first = layout_.take_leased_stamps(pieces.size(), bounds_);
+bool StampLease::Stream::covers(ByteRange range) const {
+  return std::ranges::any_of(granted_,
+                             [&](const WritePattern& pattern) { return pattern.contains(range); });
+}
+
+void StampLease::Stream::record_range(ByteRange range) {
+  detector_.record_range(range);
+  if (detector_.get_match_count() == 0 && ++miss_count_ == kIrregularMissCount) {
+    required_match_count_ = std::max(required_match_count_, kIrregularMissCount);
   }
-  was_last_call_covered_ = first.has_value();
-  if (!first) return std::nullopt;
-  last_stamp_ = first->advance_by(pieces.size() - 1);
-  if (++covered_call_count_ == kUsefulCallCount) {
+}
+
+void StampLease::Stream::record_coverage(bool is_covered) {
+  was_last_call_covered_ = is_covered;
+  if (is_covered && ++covered_call_count_ == kUsefulCallCount) {
     request_interval_ = 0s;
     required_match_count_ = kMinMatchCount;
+    miss_count_ = 0;
   }
-  return first;
 }
 
-void StampLease::record_call(std::span<const WritePiece> pieces) {
-  if (pieces.size() > kMaxPieceCount) return;
-  uint64_t byte_count = 0;
-  for (const WritePiece& piece : pieces) {
-    if (!piece.bytes.empty()) detector_.record_range(get_range(piece));
-    byte_count += piece.bytes.size();
-  }
-  // The calls of all handles count, because a mount's extending writes wait for each other.
-  if (byte_count >= kMinLargeCallBytes &&
-      layout_.get_lease()->get_clock().count_large_call() < kMinLargeCallRate) {
-    return;
-  }
-  if (needs_request()) start_request();
-}
-
-void StampLease::trim_lease(uint64_t offset) {
-  trim_offset_ = offset;
-  is_trim_pending_ = true;
-  if (scope_.get_task_count() == 0) scope_.spawn(send_requests());
-}
-
-bool StampLease::is_valid() const {
-  return layout_.get_lease()->get_clock().is_before(bounds_.term, bounds_.expiry);
-}
-
-bool StampLease::needs_request() const {
-  const WritePatterns& prediction = detector_.get_prediction();
-  if (prediction.empty() || scope_.get_task_count() > 0) return false;
+bool StampLease::Stream::has_evidence() const {
   // After a useful lease, a new prediction is most likely the same loop on the next variable.
-  const bool is_trusted = covered_call_count_ >= kUsefulCallCount;
-  if (!is_trusted && detector_.get_match_count() < required_match_count_) return false;
-  const LocalTime now = layout_.get_runtime().get_time();
-  if (now < request_time_ + request_interval_) return false;
-  if (!was_last_call_covered_ || now >= renewal_time_) return true;
-  return std::ranges::any_of(prediction, [&](const WritePattern& pattern) {
+  return !detector_.get_prediction().empty() &&
+         (covered_call_count_ >= kUsefulCallCount ||
+          detector_.get_match_count() >= required_match_count_);
+}
+
+bool StampLease::Stream::is_window_running_out() const {
+  return std::ranges::any_of(detector_.get_prediction(), [&](const WritePattern& pattern) {
     const WritePattern* desired = find_same_rows(desired_, pattern);
     if (desired == nullptr) return true;
     const ByteRange window = desired->window;
@@ -98,25 +78,12 @@ bool StampLease::needs_request() const {
   });
 }
 
-void StampLease::start_request() {
-  const bool has_pattern_changed =
-      !desired_.empty() && find_same_rows(desired_, detector_.get_prediction().front()) == nullptr;
-  if (has_pattern_changed && covered_call_count_ < kUsefulCallCount) {
-    required_match_count_ = std::min(2 * required_match_count_, kMaxRequiredMatchCount);
-  }
-  const Duration min_interval =
-      std::max<Duration>(kMinRequestInterval, layout_.get_lease()->get_clock().get_client_count() *
-                                                  kRequestIntervalPerClient);
-  request_interval_ = std::min(std::max(2 * request_interval_, min_interval), kMaxRequestInterval);
-  request_time_ = layout_.get_runtime().get_time();
-  covered_call_count_ = 0;
-  scope_.spawn(send_requests());
-}
-
-WritePatterns StampLease::select_desired_patterns() {
-  WritePatterns patterns;
+// Until the reply, calls use only the bytes that are both granted and desired.
+void StampLease::Stream::select_desired_patterns(bool is_needed) {
+  desired_.clear();
+  WritePatterns held;
   bool is_trimmed = false;
-  for (WritePattern pattern : detector_.get_prediction()) {
+  for (WritePattern pattern : is_needed ? detector_.get_prediction() : WritePatterns()) {
     ByteRange& window = pattern.window;
     const uint64_t progress =
         std::min(window.offset - pattern.origin, kMaxFileSize / kWindowFactor);
@@ -128,27 +95,153 @@ WritePatterns StampLease::select_desired_patterns() {
       window.end = *trim_offset_;
       is_trimmed = true;
     }
-    if (!window.is_empty()) patterns.push_back(pattern);
-  }
-  if (!is_trimmed) trim_offset_.reset();
-  return patterns;
-}
-
-// Until the reply, calls use only the bytes that are both granted and desired.
-pb::LeaseStamps::Request StampLease::release_undesired_bytes() {
-  if (!is_valid()) granted_.clear();
-  desired_ = select_desired_patterns();
-  pb::LeaseStamps::Request request;
-  WritePatterns held;
-  for (WritePattern pattern : desired_) {
-    *request.add_patterns() = encode_pattern(pattern);
+    if (window.is_empty()) continue;
+    desired_.push_back(pattern);
     const WritePattern* granted = find_same_rows(granted_, pattern);
-    const bool is_held = granted != nullptr && granted->window.offset <= pattern.window.offset;
-    pattern.window.end = is_held ? std::min(pattern.window.end, granted->window.end) : 0;
-    request.add_held_ends(pattern.window.end);
+    const bool is_held = granted != nullptr && granted->window.offset <= window.offset;
+    window.end = is_held ? std::min(window.end, granted->window.end) : 0;
     held.push_back(pattern);
   }
+  if (!is_trimmed) trim_offset_.reset();
   granted_ = std::move(held);
+}
+
+std::shared_ptr<StampLease::Stream> StampLease::add_stream() {
+  std::erase_if(streams_, [](const auto& stream) { return stream.expired(); });
+  auto stream = std::make_shared<Stream>(layout_.get_lease()->get_pattern_cache());
+  streams_.push_back(stream);
+  return stream;
+}
+
+std::vector<std::shared_ptr<StampLease::Stream>> StampLease::list_streams() {
+  std::vector<std::shared_ptr<Stream>> streams;
+  for (const auto& reference : streams_) {
+    if (auto stream = reference.lock()) streams.push_back(std::move(stream));
+  }
+  return streams;
+}
+
+std::optional<Stamp> StampLease::take_stamps(Stream& stream, std::span<const WritePiece> pieces) {
+  const auto is_covered = [&](const WritePiece& piece) {
+    return piece.bytes.empty() || stream.covers(get_range(piece));
+  };
+  std::optional<Stamp> first;
+  if (pieces.size() <= kMaxPieceCount && std::ranges::all_of(pieces, is_covered)) {
+    first = layout_.take_leased_stamps(pieces.size(), bounds_);
+  }
+  stream.record_coverage(first.has_value());
+  if (first) record_stamp(first->advance_by(pieces.size() - 1));
+  return first;
+}
+
+void StampLease::record_call(Stream& stream, std::span<const WritePiece> pieces) {
+  if (pieces.size() > kMaxPieceCount) return;
+  uint64_t byte_count = 0;
+  for (const WritePiece& piece : pieces) {
+    if (!piece.bytes.empty()) stream.record_range(get_range(piece));
+    byte_count += piece.bytes.size();
+  }
+  // The calls of all handles count, because a mount's extending writes wait for each other.
+  if (byte_count >= kMinLargeCallBytes &&
+      layout_.get_lease()->get_clock().count_large_call() < kMinLargeCallRate) {
+    return;
+  }
+  update_lease(stream);
+}
+
+void StampLease::update_lease(Stream& stream) {
+  if (!needs_request(stream)) return;
+  const bool has_pattern_changed =
+      !stream.desired_.empty() &&
+      find_same_rows(stream.desired_, stream.detector_.get_prediction().front()) == nullptr;
+  if (has_pattern_changed && stream.covered_call_count_ < kUsefulCallCount) {
+    stream.required_match_count_ =
+        std::min(2 * stream.required_match_count_, kMaxRequiredMatchCount);
+  }
+  stream.request_interval_ = std::min(
+      std::max(2 * stream.request_interval_, get_min_request_interval()), kMaxRequestInterval);
+  request_time_ = stream.request_time_ = layout_.get_runtime().get_time();
+  stream.covered_call_count_ = 0;
+  stream.is_requesting_ = true;
+  scope_.spawn(send_requests());
+}
+
+void StampLease::trim_lease(uint64_t offset) {
+  for (const auto& stream : list_streams()) {
+    if (std::ranges::any_of(stream->desired_, [&](const WritePattern& pattern) {
+          return pattern.contains({offset, offset + 1});
+        })) {
+      stream->trim_offset_ = offset;
+    }
+  }
+  is_trim_pending_ = true;
+  if (scope_.get_task_count() == 0) scope_.spawn(send_requests());
+}
+
+bool StampLease::is_valid() const {
+  return layout_.get_lease()->get_clock().is_before(bounds_.term, bounds_.expiry);
+}
+
+Duration StampLease::get_min_request_interval() const {
+  return std::max<Duration>(
+      kMinRequestInterval,
+      layout_.get_lease()->get_clock().get_client_count() * kRequestIntervalPerClient);
+}
+
+bool StampLease::needs_request(const Stream& stream) const {
+  if (scope_.get_task_count() > 0 || !stream.has_evidence()) return false;
+  const LocalTime now = layout_.get_runtime().get_time();
+  if (now < stream.request_time_ + stream.request_interval_) return false;
+  // Streams that start one after the other share their requests.
+  if (request_time_ != stream.request_time_ && now < request_time_ + get_min_request_interval()) {
+    return false;
+  }
+  return !stream.was_last_call_covered_ || now >= renewal_time_ || stream.is_window_running_out();
+}
+
+pb::LeaseStamps::Request StampLease::release_undesired_bytes() {
+  const bool is_lease_valid = is_valid();
+  std::vector<WritePattern> joinable_patterns;
+  std::vector<Member> joinable_members;
+  pb::LeaseStamps::Request request;
+  members_.clear();
+  const auto add_pattern = [&](const WritePattern& pattern, std::span<const Member> members) {
+    const bool is_omitted = std::cmp_equal(request.patterns_size(), kMaxLeasePatternCount);
+    uint64_t held_end = 0;
+    for (const Member& member : members) {
+      uint64_t& end = member.stream.lock()->granted_[member.pattern_index].window.end;
+      if (is_omitted) end = 0;
+      held_end = std::max(held_end, end);
+      if (!is_omitted) {
+        members_.push_back({member.stream, member.pattern_index, request.patterns_size()});
+      }
+    }
+    if (is_omitted) return;
+    *request.add_patterns() = encode_pattern(pattern);
+    request.add_held_ends(held_end);
+  };
+  for (const auto& stream : list_streams()) {
+    if (!is_lease_valid) stream->granted_.clear();
+    const WritePatterns& prediction = stream->detector_.get_prediction();
+    const bool is_unchanged =
+        !prediction.empty() && find_same_rows(stream->desired_, prediction.front()) != nullptr;
+    stream->select_desired_patterns(std::exchange(stream->is_requesting_, false) || is_unchanged ||
+                                    stream->has_evidence());
+    for (size_t index = 0; index < stream->desired_.size(); ++index) {
+      const Member member{stream, index};
+      if (stream->is_isolated_) {
+        add_pattern(stream->desired_[index], {&member, 1});
+      } else {
+        joinable_patterns.push_back(stream->desired_[index]);
+        joinable_members.push_back(member);
+      }
+    }
+  }
+  for (const PatternUnion& joined : join_patterns(joinable_patterns)) {
+    std::vector<Member> members;
+    for (const size_t index : joined.member_indexes) members.push_back(joinable_members[index]);
+    add_pattern(joined.pattern, members);
+  }
   request.set_sequence(++sequence_);
   return request;
 }
@@ -162,18 +255,23 @@ Task<> StampLease::send_requests() {
     co_await clock.wait_until_passed(last_stamp_);
     const uint64_t term = layout_.get_version().term;
     request.set_margin_ns(clock.select_margin(term).count());
-    const auto reply = co_await layout_.call<pb::LeaseStamps>(std::move(request));
-    if (reply) apply_reply(*reply);
+    const auto reply = co_await layout_.call<pb::LeaseStamps>(request);
+    if (reply) apply_reply(*reply, request);
   } while (is_trim_pending_);
 }
 
-void StampLease::apply_reply(const pb::LeaseStamps::Reply& reply) {
+void StampLease::apply_reply(const pb::LeaseStamps::Reply& reply,
+                             const pb::LeaseStamps::Request& request) {
   layout_.adopt_stamp_margin(reply.file_margin());
-  if (reply.ends().empty() || std::cmp_not_equal(reply.ends_size(), desired_.size())) return;
-  granted_ = desired_;
-  for (int index = 0; index < reply.ends_size(); ++index) {
-    ByteRange& window = granted_[index].window;
-    window.end = std::min(window.end, reply.ends(index));
+  if (reply.ends().empty() || reply.ends_size() != request.patterns_size()) return;
+  for (const Member& member : members_) {
+    const std::shared_ptr<Stream> stream = member.stream.lock();
+    if (!stream) continue;
+    const ByteRange desired = stream->desired_[member.pattern_index].window;
+    const uint64_t end = reply.ends(member.request_index);
+    stream->granted_[member.pattern_index].window.end = std::min(desired.end, end);
+    const ByteRange joined = decode_range(request.patterns(member.request_index).window());
+    if (end <= desired.offset && joined.offset < desired.offset) stream->is_isolated_ = true;
   }
   bounds_ = {reply.file_margin().term(), reply.start(), reply.expiry(),
              Duration(reply.margin_ns())};

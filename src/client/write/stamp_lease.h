@@ -1,5 +1,5 @@
-// The stamp lease of one layout: requests it for the predicted writes, and stamps the calls that it
-// covers. See journal/stamp-leases.md.
+// The stamp lease of one layout: requests it for the predicted writes of all its streams, and
+// stamps the calls that it covers. See journal/stamp-leases.md.
 #pragma once
 
 #include "client/session/layout.h"
@@ -9,45 +9,90 @@ namespace leasefs::client {
 
 class StampLease {
  public:
-  explicit StampLease(Layout& layout)
-      : layout_(layout), detector_(layout.get_lease()->get_pattern_cache()) {}
+  // One sequence of calls, as a rank makes them, and its part of the lease.
+  class Stream {
+   public:
+    explicit Stream(PatternCache& cache) : detector_(cache) {}
 
+    // At most kMaxPatternCount. Their windows may be empty.
+    [[nodiscard]] const WritePatterns& get_granted_patterns() const { return granted_; }
+    [[nodiscard]] bool covers(ByteRange range) const;
+    // Learns from a range that has been written. It is not empty.
+    void record_range(ByteRange range);
+    // Call it once for each call.
+    void record_coverage(bool is_covered);
+
+   private:
+    friend class StampLease;
+    static constexpr uint64_t kMinMatchCount = 1;
+
+    [[nodiscard]] bool has_evidence() const;
+    [[nodiscard]] bool is_window_running_out() const;
+    void select_desired_patterns(bool is_needed);
+
+    PatternDetector detector_;
+    WritePatterns desired_;  // In the last request.
+    WritePatterns granted_;  // The usable parts of those, in the same order.
+    std::optional<uint64_t> trim_offset_;
+    bool is_requesting_ = false;  // It has started the next request.
+    // Another layout's bytes lie between its patterns and those with which they would be joined.
+    bool is_isolated_ = false;
+    bool was_last_call_covered_ = false;
+    uint64_t covered_call_count_ = 0;  // Since the last request that it has started.
+    uint64_t miss_count_ = 0;          // Of unpredicted ranges, since a lease was last of use.
+    // Both grow while requests are of no use, which limits the cost of patterns that end early.
+    uint64_t required_match_count_ = kMinMatchCount;
+    Duration request_interval_{};
+    LocalTime request_time_;
+  };
+
+  explicit StampLease(Layout& layout) : layout_(layout) {}
+
+  // The stream's patterns are requested for as long as it exists.
+  std::shared_ptr<Stream> add_stream();
   // Returns the first of one stamp per piece, or nullopt unless the lease covers all `pieces` and
   // the layout may stamp.
-  std::optional<Stamp> take_stamps(std::span<const WritePiece> pieces);
-  // Learns from a call that has its stamps. May start a request, for which no call waits.
-  void record_call(std::span<const WritePiece> pieces);
+  std::optional<Stamp> take_stamps(Stream& stream, std::span<const WritePiece> pieces);
+  // Learns from a call that has its stamps, and does update_lease().
+  void record_call(Stream& stream, std::span<const WritePiece> pieces);
+  std::optional<Stamp> take_stamps(std::span<const WritePiece> pieces) {
+    return take_stamps(*default_stream_, pieces);
+  }
+  void record_call(std::span<const WritePiece> pieces) { record_call(*default_stream_, pieces); }
+  // Starts a request if `stream` needs one. No call waits for it.
+  void update_lease(Stream& stream);
   // Returns the part from `offset` on of the patterns that contain it, because another layout's
   // writes are nearer to it.
   void trim_lease(uint64_t offset);
 
+  [[nodiscard]] const StampLeaseBounds& get_bounds() const { return bounds_; }
+  // For a leased stamp that take_stamps() has not returned.
+  void record_stamp(Stamp stamp) { last_stamp_ = std::max(last_stamp_, stamp); }
+
  private:
-  static constexpr uint64_t kMinMatchCount = 1;
+  // One pattern of a stream, within one pattern of a request.
+  struct Member {
+    std::weak_ptr<Stream> stream;
+    size_t pattern_index = 0;
+    int request_index = 0;
+  };
 
   [[nodiscard]] bool is_valid() const;
-  [[nodiscard]] bool needs_request() const;
-  void start_request();
-  [[nodiscard]] WritePatterns select_desired_patterns();
+  [[nodiscard]] Duration get_min_request_interval() const;
+  [[nodiscard]] bool needs_request(const Stream& stream) const;
+  std::vector<std::shared_ptr<Stream>> list_streams();
   pb::LeaseStamps::Request release_undesired_bytes();
   Task<> send_requests();
-  void apply_reply(const pb::LeaseStamps::Reply& reply);
+  void apply_reply(const pb::LeaseStamps::Reply& reply, const pb::LeaseStamps::Request& request);
 
   Layout& layout_;
-  PatternDetector detector_;
-
-  WritePatterns desired_;  // In the last request.
-  WritePatterns granted_;  // The usable parts of those, in the same order; windows may be empty.
+  std::vector<std::weak_ptr<Stream>> streams_;
+  std::shared_ptr<Stream> default_stream_ = add_stream();
+  std::vector<Member> members_;  // Of the last request.
   StampLeaseBounds bounds_;
   Stamp last_stamp_;  // Of a covered call.
-  std::optional<uint64_t> trim_offset_;
   bool is_trim_pending_ = false;
-
   uint64_t sequence_ = 0;
-  bool was_last_call_covered_ = false;
-  uint64_t covered_call_count_ = 0;  // Since the last request.
-  // Both grow while requests are of no use, which limits the cost of patterns that end early.
-  uint64_t required_match_count_ = kMinMatchCount;
-  Duration request_interval_{};
   LocalTime request_time_;
   LocalTime renewal_time_;
   TaskScope scope_;

@@ -62,11 +62,11 @@ Result<const Layout*> StampLeases::check_request(const Caller& caller,
   if (!layout->may_write) {
     return make_error(ErrorCode::kBadHandle, "layout {} is not open for writing", layout->id);
   }
-  if (request.patterns().size() > static_cast<int>(kMaxPatternCount) ||
+  if (request.patterns().size() > static_cast<int>(kMaxLeasePatternCount) ||
       request.held_ends_size() != request.patterns_size()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} patterns with {} held_ends; expected equal counts of at most {}",
-                      request.patterns_size(), request.held_ends_size(), kMaxPatternCount);
+                      request.patterns_size(), request.held_ends_size(), kMaxLeasePatternCount);
   }
   return layout;
 }

@@ -148,7 +148,7 @@ MUTATIONS = {
         [
             Edit(
                 "src/client/session/layout_state.cpp",
-                "stamp_floor_ = std::max(stamp_floor_, state.time());",
+                "record_stamp(state.time(), /*binds_leased_stamps=*/true);",
                 "",
             )
         ],

@@ -1,0 +1,81 @@
+#include "client/write/pattern_union.h"
+
+#include <algorithm>
+
+namespace leasefs::client {
+namespace {
+
+// Each of these gets patterns of one period, with origins below it and in ascending order. It
+// extends the rows of `first` by those of `second` if the result is a pattern.
+using RowJoiner = bool (*)(WritePattern& first, const WritePattern& second);
+
+bool join_equal_rows(WritePattern& first, const WritePattern& second) {
+  const auto is_sequential = [](const WritePattern& pattern) {
+    return pattern.row_length == kMaxFileSize;
+  };
+  return first.has_same_rows(second) || (is_sequential(first) && is_sequential(second));
+}
+
+bool join_columns(WritePattern& first, const WritePattern& second) {
+  if (first.row_stride != second.row_stride || first.row_count != second.row_count ||
+      second.origin != first.origin + first.row_length ||
+      first.row_length + second.row_length > first.row_stride ||
+      first.get_block_length() + second.row_length > first.period) {
+    return false;
+  }
+  first.row_length += second.row_length;
+  return true;
+}
+
+bool join_blocks(WritePattern& first, const WritePattern& second) {
+  const uint64_t distance = second.origin - first.origin;
+  if (first.row_stride != second.row_stride || first.row_length != second.row_length ||
+      distance != first.row_count * first.row_stride ||
+      distance + second.get_block_length() > first.period) {
+    return false;
+  }
+  first.row_count += second.row_count;
+  return true;
+}
+
+void join_unions(std::vector<PatternUnion>& unions, RowJoiner join_rows) {
+  // The candidates are sorted, so a partner is among the latest ones of a regular array.
+  constexpr size_t kMaxSearchLength = 128;
+  std::vector<PatternUnion> joined;
+  for (PatternUnion& next : unions) {
+    const auto end = joined.rbegin() + std::min(joined.size(), kMaxSearchLength);
+    const ByteRange window = next.pattern.window;
+    const auto partner = std::find_if(joined.rbegin(), end, [&](PatternUnion& candidate) {
+      WritePattern& pattern = candidate.pattern;
+      return pattern.period == next.pattern.period && pattern.window.offset <= window.end &&
+             window.offset <= pattern.window.end && join_rows(pattern, next.pattern);
+    });
+    if (partner == end) {
+      joined.push_back(std::move(next));
+      continue;
+    }
+    partner->pattern.window = partner->pattern.window.get_hull(window);
+    std::ranges::copy(next.member_indexes, std::back_inserter(partner->member_indexes));
+  }
+  unions = std::move(joined);
+}
+
+}  // namespace
+
+std::vector<PatternUnion> join_patterns(std::span<const WritePattern> patterns) {
+  std::vector<PatternUnion> unions;
+  for (size_t index = 0; index < patterns.size(); ++index) {
+    WritePattern pattern = patterns[index];
+    pattern.origin %= pattern.period;
+    unions.push_back({pattern, {index}});
+  }
+  std::ranges::stable_sort(unions, {}, [](const PatternUnion& entry) {
+    return std::tuple(entry.pattern.period, entry.pattern.origin, entry.pattern.window.offset);
+  });
+  for (const RowJoiner join_rows : {join_equal_rows, join_columns, join_blocks}) {
+    join_unions(unions, join_rows);
+  }
+  return unions;
+}
+
+}  // namespace leasefs::client
