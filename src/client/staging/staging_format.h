@@ -21,7 +21,7 @@
 #include <string.h>
 
 enum {
-  LEASEFS_STAGING_HEADER_SIZE = 1024,  // The ring starts at this offset.
+  LEASEFS_STAGING_HEADER_SIZE = 1024,  // In shared memory, the ring starts at this offset.
   LEASEFS_STAGING_MAX_RING_SIZE = 4 << 20,
   LEASEFS_STAGING_MAX_PATTERN_COUNT = 8,
   // The fields of leasefs_staging_header::state.
@@ -57,7 +57,7 @@ struct leasefs_staging_header {
   // The head, the flag and the generation of the authorization. One compare-and-swap both publishes
   // a record and proves that its authorization has not been revoked since the call began.
   uint64_t state;
-  uint64_t waiting_call_count;  // Of consecutive calls with an ordinary wait. The caller's own.
+  uint64_t waiting_call_count;  // Of consecutive calls with an ordinary wait.
   uint64_t caller_padding[6];
   // The owner writes the rest, and never reads it.
   uint64_t ring_size;  // A power of two. It never changes.
@@ -166,7 +166,7 @@ static inline bool leasefs_take_stripe_credits(struct leasefs_staging_credits* c
 
 // Copies a write into the ring, where it has no effect yet. `time` was read during the call.
 // Returns false if the authorization, the credits or the free part of the ring do not cover it.
-static inline bool leasefs_prepare_record(struct leasefs_staging_header* header,
+static inline bool leasefs_prepare_record(struct leasefs_staging_header* header, char* ring,
                                           struct leasefs_staging_credits* credits, uint64_t offset,
                                           const void* bytes, uint64_t length, int64_t time,
                                           struct leasefs_staging_call* call) {
@@ -190,7 +190,6 @@ static inline bool leasefs_prepare_record(struct leasefs_staging_header* header,
   const uint64_t position = __atomic_fetch_add(&credits->position, length, __ATOMIC_SEQ_CST);
   if (position + length > LEASEFS_STAGING_LOAD(authorization->max_position)) return false;
 
-  char* ring = (char*)header + LEASEFS_STAGING_HEADER_SIZE;
   const struct leasefs_staging_record record = {offset, length, position, time};
   memcpy(ring + (head & (ring_size - 1)), &record, sizeof(record));
   memcpy(ring + (leasefs_locate_payload(ring_size, head, length) & (ring_size - 1)), bytes, length);
@@ -217,8 +216,9 @@ static inline bool leasefs_publish_record(struct leasefs_staging_header* header,
     return false;
   }
   // The owner learns patterns only when it drains. Calls that follow none ask less and less often.
-  const uint64_t count = call->has_ordinary_wait ? header->waiting_call_count + 1 : 0;
-  header->waiting_call_count = count;
+  const uint64_t count =
+      call->has_ordinary_wait ? LEASEFS_STAGING_LOAD(header->waiting_call_count) + 1 : 0;
+  __atomic_store_n(&header->waiting_call_count, count, __ATOMIC_RELAXED);
   if (count > 0 && (count <= 4 || (count & (count - 1)) == 0)) call->requests_drain = true;
   return true;
 }

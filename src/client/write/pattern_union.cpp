@@ -69,8 +69,9 @@ std::vector<PatternUnion> join_patterns(std::span<const WritePattern> patterns) 
     pattern.origin %= pattern.period;
     unions.push_back({pattern, {index}});
   }
-  std::ranges::stable_sort(unions, {}, [](const PatternUnion& entry) {
-    return std::tuple(entry.pattern.period, entry.pattern.origin, entry.pattern.window.offset);
+  std::ranges::sort(unions, {}, [](const PatternUnion& entry) {
+    return std::tuple(entry.pattern.period, entry.pattern.origin, entry.pattern.window.offset,
+                      entry.member_indexes.front());
   });
   for (const RowJoiner join_rows : {join_equal_rows, join_columns, join_blocks}) {
     join_unions(unions, join_rows);
