@@ -88,6 +88,7 @@ struct leasefs_staging_credits {
 struct leasefs_staging_call {
   uint64_t state;
   uint64_t next_state;
+  char* payload;  // The caller fills it if it has passed no `bytes`.
   struct leasefs_staging_wait wait;
   bool has_ordinary_wait;
   bool requests_drain;
@@ -192,7 +193,8 @@ static inline bool leasefs_prepare_record(struct leasefs_staging_header* header,
 
   const struct leasefs_staging_record record = {offset, length, position, time};
   memcpy(ring + (head & (ring_size - 1)), &record, sizeof(record));
-  memcpy(ring + (leasefs_locate_payload(ring_size, head, length) & (ring_size - 1)), bytes, length);
+  call->payload = ring + (leasefs_locate_payload(ring_size, head, length) & (ring_size - 1));
+  if (bytes != NULL) memcpy(call->payload, bytes, length);
 
   const bool is_leased = leasefs_is_range_leased(authorization, offset, length);
   const struct leasefs_staging_wait* wait =
