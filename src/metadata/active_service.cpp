@@ -1,5 +1,7 @@
 #include "metadata/active_service.h"
 
+#include "protocol/open_request.h"
+
 namespace leasefs::metadata {
 namespace {
 
@@ -138,7 +140,11 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
       co_await quota_grants_.wait_for_recalls(invalidation_count);
     }
   }
-  if constexpr (requires { space_.process_reply(*caller, call.request, *reply); }) {
+  if constexpr (std::is_same_v<M, pb::Open>) {
+    if (reply && !has_joined_layout(call.request, *reply)) {
+      space_.process_reply(*caller, call.request, *reply);
+    }
+  } else if constexpr (requires { space_.process_reply(*caller, call.request, *reply); }) {
     if (reply) space_.process_reply(*caller, call.request, *reply);
   }
   if constexpr (requires { quota_grants_.process_reply(call.request, *reply); }) {

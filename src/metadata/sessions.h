@@ -70,6 +70,12 @@ class Sessions {
   absl::node_hash_map<ClientId, ClientSession>& get_sessions() { return sessions_; }
   [[nodiscard]] const ClientSession& get_session(ClientId id) const { return sessions_.at(id); }
   LeaseTimers& get_lease_timers() { return lease_timers_; }
+  // The id counter when a client with layouts was last found disconnected or silent, or else at the
+  // start of the term.
+  [[nodiscard]] uint64_t get_last_disconnect_id() const { return last_disconnect_id_; }
+  void record_disconnect(const Client& client) {
+    if (!client.layout_ids.empty()) last_disconnect_id_ = term_.state.next_id;
+  }
 
  private:
   [[nodiscard]] Status check_channel(const Caller& caller) const;
@@ -79,6 +85,7 @@ class Sessions {
   RecentChanges recent_changes_{term_};
   LeaseTimers lease_timers_{term_};
   absl::node_hash_map<ClientId, ClientSession> sessions_;
+  uint64_t last_disconnect_id_ = term_.state.next_id;
 };
 
 }  // namespace leasefs::metadata

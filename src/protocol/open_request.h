@@ -24,4 +24,10 @@ inline bool is_repeatable(const pb::Open::Request& request) {
   return !request.truncate() && !request.must_create();
 }
 
+// True if `reply` has the shared layout of `request`, and no new one.
+inline bool has_joined_layout(const pb::Open::Request& request, const pb::Open::Reply& reply) {
+  return request.shared_layout_id() != 0 &&
+         reply.layout().layout_id() == request.shared_layout_id();
+}
+
 }  // namespace leasefs

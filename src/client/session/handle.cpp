@@ -52,17 +52,22 @@ MemoryBudgets::MemoryBudgets(Runtime& runtime, uint64_t write_buffer_bytes, Send
       read_ahead(runtime, std::min(write_buffer_bytes / 2, kMaxReadBudget)),
       own_writes(std::min(write_buffer_bytes / 4, kMaxReadBudget)) {}
 
+Handle::Cursor::Cursor(std::shared_ptr<Handle> owner)
+    : handle(std::move(owner)),
+      stream(handle->writer_.get_streams()),
+      read_ahead(handle->layout_, handle->budgets_.read_window, handle->budgets_.read_ahead) {}
+
 Handle::Handle(Parameters parameters, FileId file_id, LayoutId layout_id)
     : file_(std::move(parameters.file)),
       budgets_(parameters.budgets),
+      is_readable_(parameters.is_readable),
       is_writable_(parameters.is_writable),
       on_retired_(std::move(parameters.on_retired)),
       open_time_(parameters.runtime.get_time()),
       layout_(parameters.runtime, parameters.pool, std::move(parameters.lease), file_->view,
               parameters.operation_timeout, file_id, layout_id),
       writer_(layout_, budgets_.write_buffer, parameters.options, [this] { retire_if_finished(); }),
-      own_writes_(layout_, writer_, budgets_.own_writes),
-      read_ahead_(layout_, budgets_.read_window, budgets_.read_ahead) {
+      own_writes_(layout_, writer_, budgets_.own_writes) {
   file_->handles.push_back(this);
   layout_.set_change_callback([this] { handle_layout_change(); });
   layout_.set_idle_predicate([this] { return writer_.get_uncommitted_range().is_empty(); });
@@ -88,9 +93,10 @@ void Handle::retire() {
   if (std::erase(file_->handles, this) > 0) on_retired_(*this);
 }
 
-Task<Result<uint64_t>> Handle::read(std::span<const ReadPiece> pieces, ByteRange range) {
+Task<Result<uint64_t>> Handle::read(Cursor& cursor, std::span<const ReadPiece> pieces,
+                                    ByteRange range) {
   if (own_writes_.is_file_private() && !pieces.front().must_be_committed) {
-    CO_ASSIGN_OR_RETURN(const auto byte_count, co_await read_without_commit(pieces));
+    CO_ASSIGN_OR_RETURN(const auto byte_count, co_await read_without_commit(cursor, pieces));
     if (byte_count) co_return *byte_count;
   }
   // Writes beyond the range decide whether its tail is a hole or the end of the file.
@@ -109,12 +115,12 @@ Task<Result<uint64_t>> Handle::read(std::span<const ReadPiece> pieces, ByteRange
     std::optional<Result<uint64_t>> result;
     std::vector<Task<Status>> tasks;
     tasks.push_back(layout_.refresh());
-    if (!was_view_outdated_) tasks.push_back(store_result(read_committed(pieces), result));
+    if (!was_view_outdated_) tasks.push_back(store_result(read_committed(cursor, pieces), result));
     CO_RETURN_IF_ERROR(co_await wait_for_all(layout_.get_runtime(), std::move(tasks)));
     was_view_outdated_ = file_->view.get_change_count() != change_count;
     if (result && !was_view_outdated_) co_return std::move(*result);
   }
-  co_return co_await read_committed(pieces);
+  co_return co_await read_committed(cursor, pieces);
 }
 
 Task<bool> Handle::confirm_any_view_lease() {
@@ -139,11 +145,11 @@ bool Handle::use_any_view_lease() {
 }
 
 // Reads at the current view or a later one.
-Task<Result<uint64_t>> Handle::read_committed(std::span<const ReadPiece> pieces) {
+Task<Result<uint64_t>> Handle::read_committed(Cursor& cursor, std::span<const ReadPiece> pieces) {
   const bool uses_read_ahead =
       pieces.size() == 1 && pieces.front().destination.size() <= ReadAhead::kMaxReadSize;
   const auto read_once = [&] {
-    return uses_read_ahead ? read_ahead_.read(pieces.front())
+    return uses_read_ahead ? cursor.read_ahead.read(pieces.front())
                            : read_pieces(layout_, budgets_.read_window, pieces);
   };
   // A writer's commits would soon outdate the cached bytes.
@@ -159,9 +165,10 @@ Task<Result<uint64_t>> Handle::read_committed(std::span<const ReadPiece> pieces)
   co_return byte_count;
 }
 
-// For the only writer. Returns nothing if the read needs a commit after all.
+// For the only writer. Returns nothing if the read needs a commit after all, as it does for another
+// descriptor's writes, which may yet be lost.
 Task<Result<std::optional<uint64_t>>> Handle::read_without_commit(
-    std::span<const ReadPiece> pieces) {
+    Cursor& cursor, std::span<const ReadPiece> pieces) {
   // The view lease rules out an eviction, after which others may have written.
   CO_RETURN_IF_ERROR(co_await layout_.confirm_view());
   const auto can_serve = [&] {
@@ -171,21 +178,27 @@ Task<Result<std::optional<uint64_t>>> Handle::read_without_commit(
                                   return other != this &&
                                          !other->writer_.get_uncommitted_range().is_empty();
                                 }) &&
-           own_writes_.can_serve(pieces);
+           !writer_.has_foreign_writes(cursor.stream) && own_writes_.can_serve(pieces);
   };
   if (!layout_.use_view_lease() || !can_serve()) co_return std::nullopt;
   if (!own_writes_.covers_committed_part(pieces)) {
     const uint64_t generation = file_->view.get_generation();
-    CO_RETURN_IF_ERROR(co_await read_committed(pieces));
+    CO_RETURN_IF_ERROR(co_await read_committed(cursor, pieces));
     if (file_->view.get_generation() != generation || !can_serve()) co_return std::nullopt;
   }
   co_return own_writes_.complete_read(pieces);
 }
 
-Task<Status> Handle::write(std::span<const WritePiece> pieces, ByteRange range,
+Task<Status> Handle::write(Cursor& cursor, std::span<const WritePiece> pieces, ByteRange range,
                            LocalTime* return_time) {
+  return is_readable_ ? write_and_keep_copy(cursor, pieces, range, return_time)
+                      : writer_.write(cursor.stream, pieces, range, return_time);
+}
+
+Task<Status> Handle::write_and_keep_copy(Cursor& cursor, std::span<const WritePiece> pieces,
+                                         ByteRange range, LocalTime* return_time) {
   const OwnWrites::Change change = own_writes_.begin_change();
-  const Status status = co_await writer_.write(pieces, range, return_time);
+  const Status status = co_await writer_.write(cursor.stream, pieces, range, return_time);
   if (status) {
     own_writes_.finish_write(change, pieces);
   } else {
@@ -194,18 +207,19 @@ Task<Status> Handle::write(std::span<const WritePiece> pieces, ByteRange range,
   co_return status;
 }
 
-Task<Status> Handle::write_with_stamps(std::span<const WritePiece> pieces, ByteRange range,
-                                       ReservedStamps stamps) {
+Task<Status> Handle::write_with_stamps(Cursor& cursor, std::span<const WritePiece> pieces,
+                                       ByteRange range, ReservedStamps stamps) {
   own_writes_.begin_change();
-  const Status status = co_await writer_.write_with_stamps(pieces, range, stamps);
+  const Status status = co_await writer_.write_with_stamps(cursor.stream, pieces, range, stamps);
   own_writes_.finish_unknown_change();  // An earlier call may outrank this one.
   co_return status;
 }
 
-Task<Result<uint64_t>> Handle::append(std::string_view bytes, AppendOptions options) {
+Task<Result<uint64_t>> Handle::append(Cursor& cursor, std::string_view bytes,
+                                      AppendOptions options) {
   const OwnWrites::Change change = own_writes_.begin_change();
   const std::optional<uint64_t> required_offset = options.required_offset;
-  const Result<uint64_t> offset = co_await writer_.append(bytes, std::move(options));
+  const Result<uint64_t> offset = co_await writer_.append(cursor.stream, bytes, std::move(options));
   if (offset && *offset == required_offset.value_or(*offset)) {
     own_writes_.finish_write(change, std::array{WritePiece{*offset, bytes}});
   } else {
@@ -225,26 +239,27 @@ Task<Result<std::optional<uint64_t>>> Handle::seek(uint64_t offset, SeekTarget t
   co_return co_await hole_finder_.seek(offset, target);
 }
 
-Task<Status> Handle::sync() {
-  const bool sends_commit = writer_.has_unsealed_writes();
-  CO_RETURN_IF_ERROR(co_await writer_.commit());
+Task<Status> Handle::sync(Cursor& cursor) {
+  const bool sends_commit = writer_.has_unsealed_writes(cursor.stream);
+  CO_RETURN_IF_ERROR(
+      co_await writer_.commit_stream(cursor.stream, CommitTiming::kWithOtherDescriptors));
   if (sends_commit && file_->view.get_unseen_end() == 0) co_return Status();
   co_return co_await layout_.refresh();
 }
 
-Task<Status> Handle::truncate(pb::SetAttributes::Request request) {
+Task<Status> Handle::truncate(Cursor& cursor, pb::SetAttributes::Request request) {
   own_writes_.begin_change();
-  const Status status = co_await commit_and_truncate(std::move(request));
+  const Status status = co_await commit_and_truncate(cursor, std::move(request));
   // After a timeout it may still take effect, without a recall of this layout.
   if (!has_error(status, ErrorCode::kTimeout)) own_writes_.finish_unknown_change();
   co_return status;
 }
 
-Task<Status> Handle::commit_and_truncate(pb::SetAttributes::Request request) {
+Task<Status> Handle::commit_and_truncate(Cursor& cursor, pb::SetAttributes::Request request) {
   // A growth commutes with writes, and may wait for a recall whose SizePin handler needs to write.
   std::optional<Writer::Pause> pause;
   if (!request.grow_only()) pause.emplace(writer_);
-  CO_RETURN_IF_ERROR(co_await writer_.commit());
+  CO_RETURN_IF_ERROR(select_error(cursor, co_await writer_.commit()));
   // A truncate removes only committed bytes.
   if (!request.grow_only()) co_await file_->commit_writes({request.size(), kMaxFileSize});
   const auto reply = co_await layout_.call<pb::SetAttributes>(request);
@@ -258,8 +273,13 @@ Task<Status> Handle::commit_and_truncate(pb::SetAttributes::Request request) {
   co_return Status();
 }
 
-Task<Status> Handle::return_range(ByteRange range) {
-  return release_rights({range, pb::IOMODE_NONE, false});
+Task<Status> Handle::return_range(Cursor& cursor, ByteRange range) {
+  co_return select_error(cursor, co_await release_rights({range, pb::IOMODE_NONE, false}));
+}
+
+// The loss of other descriptors' writes is only the end of the layout for this one.
+Status Handle::select_error(const Cursor& cursor, Status status) const {
+  return status || writer_.has_uncommitted_writes(cursor.stream) ? status : layout_.get_status();
 }
 
 Task<> Handle::accept_recall(pb::LayoutRecall::Request recall) {

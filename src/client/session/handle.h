@@ -1,4 +1,4 @@
-// One layout together with its writer and reader.
+// One layout together with its writer and reader. Descriptors share it; see shared_handle.h.
 #pragma once
 
 #include "client/read/hole_finder.h"
@@ -42,9 +42,18 @@ struct MemoryBudgets {
   ExtentCache own_writes;
 };
 
-// Hold a reference during each call. A File replaces its Handle if the layout ends with no loss.
+// Hold a reference during each call. A SharedHandle replaces it once the layout has ended.
 class Handle : public std::enable_shared_from_this<Handle> {
  public:
+  // The state of one descriptor on a Handle. Hold a reference during each call.
+  struct Cursor {
+    explicit Cursor(std::shared_ptr<Handle> owner);
+
+    const std::shared_ptr<Handle> handle;
+    WriteStream stream;
+    ReadAhead read_ahead;
+  };
+
   struct Parameters {
     Runtime& runtime;
     DataServerPool& pool;
@@ -52,6 +61,7 @@ class Handle : public std::enable_shared_from_this<Handle> {
     std::shared_ptr<Lease> lease;
     std::shared_ptr<SharedFile> file;
     Duration operation_timeout;
+    bool is_readable;
     bool is_writable;
     OpenOptions options;
     // Invoked once, when the layout has ended and the outcome of its commits is known.
@@ -66,25 +76,26 @@ class Handle : public std::enable_shared_from_this<Handle> {
   SizePinner& get_size_pinner() { return size_pinner_; }
   [[nodiscard]] const std::shared_ptr<SharedFile>& get_file() const { return file_; }
   [[nodiscard]] bool is_writable() const { return is_writable_; }
-  // True if the handle's File is to report at its close that the ended layout has lost nothing.
   // As the metadata server's Layout::is_append: the end of such a layout sets no loss state.
   [[nodiscard]] bool is_append() const { return is_append_; }
   void set_append(bool is_append) { is_append_ = is_append; }
+  // True if the last close is to report that the ended layout has lost nothing.
   [[nodiscard]] bool is_report_deferred() const { return is_report_deferred_; }
   void defer_report() { is_report_deferred_ = true; }
   [[nodiscard]] LocalTime get_open_time() const { return open_time_; }
 
   // `range` is the hull of `pieces`, and is not empty.
-  Task<Result<uint64_t>> read(std::span<const ReadPiece> pieces, ByteRange range);
+  Task<Result<uint64_t>> read(Cursor& cursor, std::span<const ReadPiece> pieces, ByteRange range);
   // As the Writer's functions, and keeps copies for later reads.
-  Task<Status> write(std::span<const WritePiece> pieces, ByteRange range, LocalTime* return_time);
-  Task<Status> write_with_stamps(std::span<const WritePiece> pieces, ByteRange range,
-                                 ReservedStamps stamps);
-  Task<Result<uint64_t>> append(std::string_view bytes, AppendOptions options);
+  Task<Status> write(Cursor& cursor, std::span<const WritePiece> pieces, ByteRange range,
+                     LocalTime* return_time);
+  Task<Status> write_with_stamps(Cursor& cursor, std::span<const WritePiece> pieces,
+                                 ByteRange range, ReservedStamps stamps);
+  Task<Result<uint64_t>> append(Cursor& cursor, std::string_view bytes, AppendOptions options);
   Task<Result<std::optional<uint64_t>>> seek(uint64_t offset, SeekTarget target);
-  Task<Status> sync();
-  Task<Status> truncate(pb::SetAttributes::Request request);
-  Task<Status> return_range(ByteRange range);
+  Task<Status> sync(Cursor& cursor);
+  Task<Status> truncate(Cursor& cursor, pb::SetAttributes::Request request);
+  Task<Status> return_range(Cursor& cursor, ByteRange range);
 
   // Returns once the recall may be acknowledged; the commit and the return follow.
   Task<> accept_recall(pb::LayoutRecall::Request recall);
@@ -94,9 +105,13 @@ class Handle : public std::enable_shared_from_this<Handle> {
  private:
   bool use_any_view_lease();
   Task<bool> confirm_any_view_lease();
-  Task<Result<uint64_t>> read_committed(std::span<const ReadPiece> pieces);
-  Task<Result<std::optional<uint64_t>>> read_without_commit(std::span<const ReadPiece> pieces);
-  Task<Status> commit_and_truncate(pb::SetAttributes::Request request);
+  Task<Result<uint64_t>> read_committed(Cursor& cursor, std::span<const ReadPiece> pieces);
+  Task<Result<std::optional<uint64_t>>> read_without_commit(Cursor& cursor,
+                                                            std::span<const ReadPiece> pieces);
+  Task<Status> write_and_keep_copy(Cursor& cursor, std::span<const WritePiece> pieces,
+                                   ByteRange range, LocalTime* return_time);
+  Task<Status> commit_and_truncate(Cursor& cursor, pb::SetAttributes::Request request);
+  [[nodiscard]] Status select_error(const Cursor& cursor, Status status) const;
   void handle_layout_change();
   void retire_if_finished();
   void retire();
@@ -105,6 +120,7 @@ class Handle : public std::enable_shared_from_this<Handle> {
 
   std::shared_ptr<SharedFile> file_;
   MemoryBudgets& budgets_;
+  bool is_readable_;
   bool is_writable_;
   bool is_append_ = false;
   bool is_report_deferred_ = false;
@@ -114,7 +130,6 @@ class Handle : public std::enable_shared_from_this<Handle> {
   Layout layout_;
   Writer writer_;
   OwnWrites own_writes_;
-  ReadAhead read_ahead_;
   HoleFinder hole_finder_{layout_};
   SizePinner size_pinner_{layout_, [this] { return file_->get_size(); }};
   TaskScope recall_scope_;

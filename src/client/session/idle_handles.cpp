@@ -4,7 +4,7 @@ namespace leasefs::client {
 namespace {
 
 bool is_unchanged(const OpenResult& opened) {
-  Layout& layout = opened.handle->get_layout();
+  Layout& layout = opened.get_layout();
   const pb::Attributes* current =
       layout.get_lease()->get_name_cache().find_file(layout.get_file_id());
   return current != nullptr && current->change_time_ns() == opened.attributes.change_time_ns() &&
@@ -17,27 +17,27 @@ bool is_unchanged(const OpenResult& opened) {
 }  // namespace
 
 void IdleHandles::add_handle(OpenResult opened, const pb::Credentials& credentials) {
-  const Layout& layout = opened.handle->get_layout();
-  const std::pair key(layout.get_file_id(), layout.get_id());
+  const Layout& layout = opened.get_layout();
+  const std::tuple key(layout.get_file_id(), layout.get_id(), ++added_count_);
   entries_.emplace(
       key, Entry{std::move(opened), credentials.SerializeAsString(),
-                 Timer(runtime_, kTimeout, [this, key] { entries_.erase(std::pair(key)); })});
+                 Timer(runtime_, kTimeout, [this, key] { entries_.erase(std::tuple(key)); })});
 }
 
 bool IdleHandles::has_handle(FileId file_id) const {
-  const auto position = entries_.lower_bound({file_id, 0});
-  return position != entries_.end() && position->first.first == file_id;
+  const auto position = entries_.lower_bound({file_id, 0, 0});
+  return position != entries_.end() && std::get<0>(position->first) == file_id;
 }
 
 std::optional<OpenResult> IdleHandles::take_handle(const pb::Open::Request& request,
                                                    LayoutId prefetched_layout_id) {
   const FileId file_id = request.location().base_id();
   const std::string credentials = request.context().credentials().SerializeAsString();
-  for (auto position = entries_.lower_bound({file_id, prefetched_layout_id});
-       position != entries_.end() && position->first.first == file_id; ++position) {
+  for (auto position = entries_.lower_bound({file_id, prefetched_layout_id, 0});
+       position != entries_.end() && std::get<0>(position->first) == file_id; ++position) {
     Entry& entry = position->second;
-    if (entry.credentials == credentials && entry.opened.handle->get_layout().get_status() &&
-        (prefetched_layout_id != 0 ? position->first.second == prefetched_layout_id
+    if (entry.credentials == credentials && entry.opened.get_layout().get_status() &&
+        (prefetched_layout_id != 0 ? std::get<1>(position->first) == prefetched_layout_id
                                    : is_unchanged(entry.opened))) {
       return std::move(entries_.extract(position).mapped().opened);
     }

@@ -2,14 +2,9 @@
 // and those of leased files that were just closed.
 #pragma once
 
-#include "client/session/handle.h"
+#include "client/session/shared_handle.h"
 
 namespace leasefs::client {
-
-struct OpenResult {
-  std::shared_ptr<Handle> handle;
-  pb::Attributes attributes;
-};
 
 class IdleHandles {
  public:
@@ -37,7 +32,9 @@ class IdleHandles {
   };
 
   Runtime& runtime_;
-  std::map<std::pair<FileId, LayoutId>, Entry> entries_;
+  // The last part tells apart the entries of calls that have shared a request.
+  std::map<std::tuple<FileId, LayoutId, uint64_t>, Entry> entries_;
+  uint64_t added_count_ = 0;
 };
 
 }  // namespace leasefs::client

@@ -5,6 +5,7 @@ namespace {
 
 // Bounded, because the outstanding LAYOUTGET may instead be queued behind the recall.
 constexpr Duration kOvertakenGrantTimeout = 100ms;
+constexpr int kSharedGrantLeaseDivisor = 16;
 
 }  // namespace
 
@@ -92,6 +93,19 @@ Task<Status> Layout::request_segment(ByteRange required, ByteRange desired, pb::
     co_return make_error(ErrorCode::kTimeout, "no usable layout for bytes {} to {} of file {}",
                          required.offset, required.end, get_file_id());
   }
+  // The grant for another descriptor most likely covers this one too. The wait is bounded, because
+  // that request may be queued behind a recall that is irrelevant to `required`.
+  const bool is_shareable = iomode == pb::IOMODE_WRITE && desired == kWholeFile;
+  if (is_shareable && is_write_get_outstanding_ &&
+      co_await write_get_ended_.wait(get_lease()->get_duration() / kSharedGrantLeaseDivisor)) {
+    co_return get_status();
+  }
+  const bool is_shared = is_shareable && !std::exchange(is_write_get_outstanding_, true);
+  const absl::Cleanup end_sharing = [this, is_shared] {
+    if (!is_shared) return;
+    is_write_get_outstanding_ = false;
+    write_get_ended_.notify_all();
+  };
   const bool is_repeated = backoff.has_started();
   const Duration delay = backoff.get_next_delay();
   if (is_repeated && co_await wait_for_change(delay)) co_return get_status();

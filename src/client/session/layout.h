@@ -94,6 +94,8 @@ class Layout : public LayoutState {
 
   Duration operation_timeout_;
   size_t outstanding_get_count_ = 0;
+  bool is_write_get_outstanding_ = false;  // One whose result other writers await.
+  Condition write_get_ended_{get_runtime()};
   uint64_t announced_epoch_ = 0;
   bool is_refresh_requested_ = false;
   std::function<bool()> is_idle_;

@@ -28,10 +28,14 @@ void LossReporter::report_unwritten_ranges(const Layout& layout, const RangeSet&
 
 void LossReporter::report_no_loss(const Layout& layout) {
   if (const auto entry = reopen_callbacks_.extract(layout.get_id())) {
-    entry.mapped()();
+    entry.mapped()(true);
   } else {
     start_report(layout, {});
   }
+}
+
+void LossReporter::request_reopen(const Layout& layout) {
+  if (const auto entry = reopen_callbacks_.extract(layout.get_id())) entry.mapped()(false);
 }
 
 void LossReporter::finish_reopen() {

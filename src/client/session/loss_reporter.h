@@ -38,9 +38,13 @@ class LossReporter {
   // For a writable layout that the metadata server may have aborted, with nothing lost.
   // If the layout has a reopen callback, removes and invokes that instead.
   void report_no_loss(const Layout& layout);
-  // For a File that is still open. It calls report_no_loss() again once it has a new layout, so
-  // that a crash leaves an unreported loss at any time.
-  void set_reopen_callback(LayoutId layout_id, std::function<void()> callback) {
+  // For a layout that has lost writes. Removes and invokes its reopen callback, if it has one.
+  void request_reopen(const Layout& layout);
+  // For a layout whose descriptors are still open. With `needs_empty_report`, the callback calls
+  // report_no_loss() again once it has a new layout, so that a crash leaves an unreported loss at
+  // any time.
+  using ReopenCallback = std::function<void(bool needs_empty_report)>;
+  void set_reopen_callback(LayoutId layout_id, ReopenCallback callback) {
     reopen_callbacks_[layout_id] = std::move(callback);
   }
   void remove_reopen_callback(LayoutId layout_id) { reopen_callbacks_.erase(layout_id); }
@@ -66,7 +70,7 @@ class LossReporter {
   Runtime& runtime_;
   const SessionOptions& options_;
   ReplyCallback on_reply_;
-  std::map<LayoutId, std::function<void()>> reopen_callbacks_;
+  std::map<LayoutId, ReopenCallback> reopen_callbacks_;
   uint64_t started_reopen_count_ = 0;
   uint64_t finished_reopen_count_ = 0;
   size_t pending_count_ = 0;

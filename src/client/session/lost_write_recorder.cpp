@@ -60,7 +60,7 @@ Task<Status> LostWriteRecorder::commit_report(const LossReport& report, uint64_t
   request.set_iomode(pb::IOMODE_WRITE);
   request.set_previous_ticket(report.request.ticket());
   request.set_append(true);  // A crash during the recording loses nothing more.
-  CO_ASSIGN_OR_RETURN(const OpenResult opened, co_await session_.open_handle(request, {}));
+  CO_ASSIGN_OR_RETURN(const OpenedHandle opened, co_await session_.open_handle(request, {}));
   CO_RETURN_IF_ERROR(opened.handle->get_layout().get_status());
   co_return co_await opened.handle->get_writer().commit_lost_writes(report.writes, loss_id,
                                                                     report.request.report_id());

@@ -5,8 +5,6 @@
 namespace leasefs::client {
 namespace {
 
-constexpr Duration kReopenRetryDelay = 100ms;
-
 Result<ByteRange> get_hull(std::span<const WritePiece> pieces) {
   ByteRange hull;
   for (const WritePiece& piece : pieces) {
@@ -30,52 +28,45 @@ ByteRange get_hull(std::span<const ReadPiece> pieces) {
   return hull;
 }
 
-pb::Open::Request make_reopen_request(pb::Open::Request request, FileId file_id) {
-  request.clear_location();
-  request.mutable_location()->set_base_id(file_id);
-  request.clear_create();
-  request.clear_must_create();
-  request.clear_truncate();
-  return request;
-}
+using Cursor = Handle::Cursor;
 
-class OpenFile final : public File {
+class OpenFile final : public File, private SharedHandle::Descriptor {
  public:
   OpenFile(SessionState& session, pb::Open::Request request, OpenOptions options,
            ActivityLabel label, OpenResult opened)
       : session_(session),
         label_(std::move(label)),
-        reopen_request_(make_reopen_request(std::move(request), opened.attributes.file_id())),
+        request_(std::move(request)),
         options_(options),
         attributes_(std::move(opened.attributes)),
-        handle_(std::move(opened.handle)),
-        file_(handle_->get_file()),
+        shared_(opened.use.get_shared()),
+        cursor_(std::make_shared<Cursor>(shared_->get_handle())),
+        file_(cursor_->handle->get_file()),
         lock_loss_count_(file_->lock_loss_count),
         write_loss_count_(file_->seen_write_loss_count),
-        reopen_mutex_(session.get_runtime(), 1) {
-    reopen_request_.set_first_layout_id(handle_->get_layout().get_id());
+        use_(std::move(opened.use)) {
+    request_.clear_location();
+    request_.mutable_location()->set_base_id(attributes_.file_id());
+    request_.clear_must_create();
+    request_.clear_truncate();
     if (options_.lock_owner) file_->has_lost_locks[*options_.lock_owner] = false;
-    register_reopen_callback();
+    shared_->add_descriptor(*this);
   }
   ~OpenFile() override {
-    reopen_scope_.cancel_all();
-    remove_reopen_callback();
+    shared_->remove_descriptor(*this);
+    if (!shared_->has_descriptors() && use_.hand_over_close()) shared_->abandon();
     if (options_.lock_owner) file_->has_lost_locks.erase(*options_.lock_owner);
-    if (is_closed_ && !reopen_request_.write()) return;  // The handle may be in use again.
-    handle_->get_layout().end({ErrorCode::kBadHandle, "the handle was released without close"});
   }
 
   [[nodiscard]] FileId get_file_id() const override { return attributes_.file_id(); }
   [[nodiscard]] uint64_t get_uncommitted_end() const override {
-    return handle_->get_writer().get_uncommitted_range().end;
+    return has_uncommitted_writes(*cursor_)
+               ? cursor_->handle->get_writer().get_uncommitted_range().end
+               : 0;
   }
-  [[nodiscard]] bool is_only_writer() const override {
-    return handle_->get_layout().is_only_writer();
-  }
-  [[nodiscard]] uint64_t get_epoch() const override { return handle_->get_layout().get_epoch(); }
-  [[nodiscard]] std::string get_ticket() const override {
-    return handle_->get_layout().get_ticket();
-  }
+  [[nodiscard]] bool is_only_writer() const override { return get_layout().is_only_writer(); }
+  [[nodiscard]] uint64_t get_epoch() const override { return get_layout().get_epoch(); }
+  [[nodiscard]] std::string get_ticket() const override { return get_layout().get_ticket(); }
   [[nodiscard]] pb::Attributes get_attributes() const override {
     pb::Attributes attributes = attributes_;
     attributes.set_size(file_->get_size());
@@ -99,15 +90,13 @@ class OpenFile final : public File {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
     CO_ASSIGN_OR_RETURN(const ByteRange range, get_hull(pieces));
     ActivityRecorder::Timer timer = start_timer(pb::CALL_WRITE);
-    if (reopen_request_.append()) CO_RETURN_IF_ERROR(co_await end_append());
-    Status status = co_await run_on_handle<Status>([&](Handle& handle) {
-      if (range.is_empty()) return do_nothing();
-      return reopen_request_.read() ? handle.write(pieces, range, return_time)
-                                    : handle.get_writer().write(pieces, range, return_time);
+    if (shared_->is_append()) CO_RETURN_IF_ERROR(co_await end_append());
+    Status status = co_await run_on_handle<Status>([&](Handle& handle, Cursor& cursor) {
+      return range.is_empty() ? do_nothing() : handle.write(cursor, pieces, range, return_time);
     });
     if (!status) {
       // The abort of a layout that has ended reports its loss.
-      const Layout& layout = handle_->get_layout();
+      const Layout& layout = get_layout();
       if (!layout.get_lease()->get_options().marks_lost_writes && layout.get_status() &&
           !has_error(status, ErrorCode::kInterrupted)) {
         session_.get_loss_reporter().report_unwritten_ranges(layout, RangeSet({range}),
@@ -122,7 +111,7 @@ class OpenFile final : public File {
 
   Task<Result<ReservedStamps>> reserve_stamps(ByteRange range, size_t piece_count) override {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
-    if (reopen_request_.append()) CO_RETURN_IF_ERROR(co_await end_append());
+    if (shared_->is_append()) CO_RETURN_IF_ERROR(co_await end_append());
     co_return co_await run_on_handle<Result<ReservedStamps>>([&](Handle& handle) {
       return handle.get_writer().reserve_stamps(range.intersect(kWholeFile), piece_count);
     });
@@ -133,8 +122,9 @@ class OpenFile final : public File {
     CO_ASSIGN_OR_RETURN(const ByteRange range, get_hull(pieces));
     if (range.is_empty()) co_return Status();
     ActivityRecorder::Timer timer = start_timer(pb::CALL_WRITE);
-    CO_RETURN_IF_ERROR(co_await run_on_handle<Status>(
-        [&](Handle& handle) { return handle.write_with_stamps(pieces, range, stamps); }));
+    CO_RETURN_IF_ERROR(co_await run_on_handle<Status>([&](Handle& handle, Cursor& cursor) {
+      return handle.write_with_stamps(cursor, pieces, range, stamps);
+    }));
     for (const WritePiece& piece : pieces) timer.add_bytes(piece.bytes.size());
     co_return Status();
   }
@@ -143,7 +133,7 @@ class OpenFile final : public File {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
     ActivityRecorder::Timer timer = start_timer(pb::CALL_WRITE);
     auto offset = co_await run_on_handle<Result<uint64_t>>(
-        [&](Handle& handle) { return handle.append(bytes, options); });
+        [&](Handle& handle, Cursor& cursor) { return handle.append(cursor, bytes, options); });
     if (offset && options.required_offset.value_or(*offset) == *offset)
       timer.add_bytes(bytes.size());
     co_return offset;
@@ -158,7 +148,7 @@ class OpenFile final : public File {
     }
     ActivityRecorder::Timer timer = start_timer(pb::CALL_READ);
     auto byte_count = co_await run_on_handle<Result<uint64_t>>(
-        [&](Handle& handle) { return handle.read(pieces, range); });
+        [&](Handle& handle, Cursor& cursor) { return handle.read(cursor, pieces, range); });
     timer.add_bytes(byte_count.value_or(0));
     co_return byte_count;
   }
@@ -169,7 +159,7 @@ class OpenFile final : public File {
     }
     const ActivityRecorder::Timer timer = start_timer(pb::CALL_METADATA);
     // A write-only ticket cannot ask for a map, and a file may always count as dense.
-    if (!reopen_request_.read()) {
+    if (!request_.read()) {
       CO_RETURN_IF_ERROR(co_await sync());
       if (offset >= file_->get_size()) co_return std::nullopt;
       co_return target == SeekTarget::kData ? offset : file_->get_size();
@@ -181,12 +171,13 @@ class OpenFile final : public File {
   Task<Status> sync() override {
     const ActivityRecorder::Timer timer =
         start_timer(get_uncommitted_end() > 0 ? pb::CALL_COMMIT : pb::CALL_METADATA);
-    co_return co_await run_on_handle<Status>([](Handle& handle) { return handle.sync(); });
+    co_return co_await run_on_handle<Status>(
+        [](Handle& handle, Cursor& cursor) { return handle.sync(cursor); });
   }
 
-  Task<Status> flush() override {
+  Task<Status> flush(CommitTiming timing) override {
     CO_RETURN_IF_ERROR(check_open());
-    CO_RETURN_IF_ERROR(co_await commit_handle(handle_));
+    CO_RETURN_IF_ERROR(co_await commit_writes(cursor_, timing));
     co_return check_locks();
   }
 
@@ -205,8 +196,10 @@ class OpenFile final : public File {
 
   Task<Result<std::shared_ptr<const SizePin>>> pin_size(SizePin::RecallHandler on_recall) override {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
-    co_return co_await run_on_handle<Result<std::shared_ptr<const SizePin>>>(
+    auto pin = co_await run_on_handle<Result<std::shared_ptr<const SizePin>>>(
         [&](Handle& handle) { return handle.get_size_pinner().pin_size(on_recall); });
+    if (pin) pin_ = *pin;
+    co_return pin;
   }
 
   Task<Status> truncate(uint64_t size, bool grow_only, const pb::RequestContext* context) override {
@@ -232,49 +225,35 @@ class OpenFile final : public File {
       co_return make_error(ErrorCode::kFileTooLarge, "size {} exceeds {}", request.size(),
                            kMaxFileSize);
     }
-    if (!request.has_context()) *request.mutable_context() = reopen_request_.context();
+    if (!request.has_context()) *request.mutable_context() = request_.context();
     request.mutable_location()->set_base_id(get_file_id());
     const ActivityRecorder::Timer timer = start_timer(pb::CALL_METADATA);
     co_return co_await run_on_handle<Status>(
-        [&](Handle& handle) { return handle.truncate(request); });
+        [&](Handle& handle, Cursor& cursor) { return handle.truncate(cursor, request); });
   }
 
   Task<Status> close() override {
     CO_RETURN_IF_ERROR(check_open());
     is_closed_ = true;
-    const auto permit = co_await reopen_mutex_.acquire();
-    if (reopen_request_.write()) {
-      const Status status = co_await commit_handle(handle_, Writer::CommitMode::kClose);
-      remove_reopen_callback();
-      if (ended_handle_) unreported_handles_.push_back(std::exchange(ended_handle_, nullptr));
-      if (handle_->is_report_deferred()) unreported_handles_.push_back(handle_);
-      for (const auto& handle : std::exchange(unreported_handles_, {})) {
-        session_.get_loss_reporter().report_no_loss(handle->get_layout());
-      }
-      if (!status) file_->seen_write_loss_count = file_->write_loss_count;
-      CO_RETURN_IF_ERROR(status);
-      // Unlike a mount, a program may exit next, before it has reported that nothing was lost.
-      const Layout& layout = handle_->get_layout();
-      if (!layout.get_lease()->get_options().marks_lost_writes && !layout.is_closed() &&
-          !has_error(layout.get_status(), ErrorCode::kTimeout)) {
-        std::ignore = co_await session_.get_loss_reporter().wait_until_reported();
-      }
-    } else {
-      session_.close_read_only({handle_, attributes_}, reopen_request_);
+    if (!request_.write()) {
+      shared_->remove_descriptor(*this);
+      session_.close_read_only({std::move(use_), attributes_}, request_);
+      co_return check_locks();
     }
-    co_return check_locks();
+    const std::shared_ptr<Cursor> cursor = cursor_;
+    std::optional<ActivityRecorder::Timer> timer;
+    if (has_uncommitted_writes(*cursor))
+      timer.emplace(session_.get_activity(), label_, pb::CALL_COMMIT);
+    if (use_.hand_over_close()) co_await shared_->close();
+    const Status status = co_await commit_stream(*cursor, CommitTiming::kWithOtherDescriptors);
+    shared_->remove_descriptor(*this);
+    cursor->handle->get_size_pinner().abandon_pin(pin_.get());
+    if (!status) file_->seen_write_loss_count = file_->write_loss_count;
+    co_return status ? check_locks() : status;
   }
 
   Task<Status> close_unfinished() override {
-    const std::shared_ptr<Handle> handle = handle_;
-    if (reopen_request_.write() && co_await flush()) {
-      pb::LayoutCommit::Request request;
-      request.set_close(true);
-      request.set_abort(true);
-      request.set_has_saved_writes(true);
-      Layout& layout = handle->get_layout();
-      if (co_await layout.call<pb::LayoutCommit>(std::move(request))) layout.mark_closed();
-    }
+    if (request_.write() && co_await flush(CommitTiming::kImmediate)) shared_->mark_unfinished();
     co_return co_await close();
   }
 
@@ -309,8 +288,9 @@ class OpenFile final : public File {
   }
 
   Task<Status> return_layout(ByteRange range) override {
-    return run_on_handle<Status>(
-        [range](Handle& handle) { return handle.return_range(range.intersect(kWholeFile)); });
+    return run_on_handle<Status>([range](Handle& handle, Cursor& cursor) {
+      return handle.return_range(cursor, range.intersect(kWholeFile));
+    });
   }
 
   Task<Status> set_lock(pb::FileLock lock, bool wait,
@@ -322,7 +302,7 @@ class OpenFile final : public File {
         session_.get_locks().release_lost_locks(get_file_id(), unlock);
       };
       const bool has_locks = session_.get_locks().has_locks(get_file_id(), request.lock());
-      const Status committed = co_await commit_handle(handle_);
+      const Status committed = co_await commit_writes(cursor_);
       if (has_locks) {
         CO_RETURN_IF_ERROR(co_await release_lock(session_, *file_, std::move(request)));
       } else if (has_error(committed, ErrorCode::kTimeout)) {
@@ -347,66 +327,50 @@ class OpenFile final : public File {
     co_return std::move(*reply.mutable_conflict());
   }
 
-  // Replaces the handle if its layout has ended. Fails for good if that has lost writes.
+  // Moves to a new layout if the descriptor's has ended. Fails for good if it has lost writes.
   Task<Status> reopen_handle() {
-    const auto permit = co_await reopen_mutex_.acquire();
     CO_RETURN_IF_ERROR(check_open());
-    if (handle_->get_layout().get_status()) co_return Status();
-    CO_RETURN_IF_ERROR(co_await commit_handle(handle_));
+    const std::shared_ptr<Cursor> cursor = cursor_;
+    CO_RETURN_IF_ERROR(co_await commit_writes(cursor));
     CO_RETURN_IF_ERROR(check_locks());
-    pb::Open::Request request = reopen_request_;
-    request.set_previous_ticket(handle_->get_layout().get_ticket());
-    auto opened = co_await session_.open_handle(std::move(request), options_);
-    if (!opened) {
-      const Error& error = opened.error();
-      co_return make_error(error.code == ErrorCode::kNotFound ? ErrorCode::kStaleFile : error.code,
-                           "cannot reopen file {}: {}", get_file_id(), error.message);
+    const Status status = co_await shared_->reopen();
+    if (cursor_ == cursor && cursor->handle != shared_->get_handle()) {
+      cursor_ = std::make_shared<Cursor>(shared_->get_handle());
+      // The reply to an OPEN whose layout had ended has only the file id.
+      if (attributes_.mode() == 0) attributes_ = shared_->get_reopen_attributes();
     }
-    if (handle_->is_report_deferred()) unreported_handles_.push_back(handle_);
-    remove_reopen_callback();
-    previous_handle_ = std::exchange(handle_, std::move(opened->handle));
-    register_reopen_callback();
-    // The reply to an OPEN whose layout had ended has only the file id.
-    if (attributes_.mode() == 0) attributes_ = std::move(opened->attributes);
-    if (ended_handle_ && handle_->get_layout().get_status()) {
-      LossReporter& reporter = session_.get_loss_reporter();
-      reporter.report_no_loss(std::exchange(ended_handle_, nullptr)->get_layout());
-      co_return co_await reporter.wait_until_reported();
-    }
-    co_return Status();
+    co_return status;
   }
 
  private:
   static Task<Status> do_nothing() { co_return Status(); }
 
-  void register_reopen_callback() {
-    if (!reopen_request_.write() || !handle_->get_layout().get_status()) return;
-    session_.get_loss_reporter().set_reopen_callback(handle_->get_layout().get_id(), [this] {
-      ended_handle_ = handle_;
-      reopen_scope_.spawn(reopen_in_background());
-    });
+  static bool has_uncommitted_writes(const Cursor& cursor) {
+    return cursor.handle->get_writer().has_uncommitted_writes(cursor.stream);
   }
 
-  void remove_reopen_callback() {
-    session_.get_loss_reporter().remove_reopen_callback(handle_->get_layout().get_id());
+  [[nodiscard]] bool has_lost_writes() const override {
+    return !cursor_->handle->get_layout().get_status() && has_uncommitted_writes(*cursor_);
   }
 
-  // After a failure, the report of ended_handle_ is left to the next call or to close().
-  Task<> reopen_in_background() {
-    session_.get_loss_reporter().begin_reopen();
-    const absl::Cleanup on_exit = [this] { session_.get_loss_reporter().finish_reopen(); };
-    Status status;
-    do {
-      co_await sleep_for(session_.get_runtime(), status ? 0s : kReopenRetryDelay);
-      if (!ended_handle_ || is_closed_) co_return;
-      status = co_await reopen_handle();
-    } while (status || has_error(status, ErrorCode::kTimeout));
+  [[nodiscard]] bool has_lost_locks() const override {
+    return options_.lock_owner ? file_->has_lost_locks.at(*options_.lock_owner)
+                               : file_->lock_loss_count != lock_loss_count_;
   }
 
-  // Excludes the uncommitted writes of other handles.
+  // A descriptor that has failed keeps the layout with which it did.
+  [[nodiscard]] const Layout& get_layout() const {
+    return (has_lost_writes() || has_lost_locks() ? cursor_->handle : shared_->get_handle())
+        ->get_layout();
+  }
+
+  // Excludes the uncommitted writes of other descriptors, and all of them if there are such.
   [[nodiscard]] uint64_t get_own_size() const {
+    Handle& handle = *cursor_->handle;
+    const bool includes_writes = handle.get_layout().get_status() &&
+                                 !handle.get_writer().has_foreign_writes(cursor_->stream);
     return std::max({file_->view.get_size(), file_->view.get_unseen_end(),
-                     handle_->get_layout().get_status() ? get_uncommitted_end() : 0});
+                     includes_writes ? get_uncommitted_end() : 0});
   }
 
   ActivityRecorder::Timer start_timer(pb::CallKind kind) {
@@ -417,10 +381,11 @@ class OpenFile final : public File {
   // they must hide nothing that the next holder of a lost lock has written.
   Task<Status> report_ranges(RangeSet ranges, LossEffect effect, bool follows_loss,
                              ClusterTime max_stamp = INT64_MAX) {
-    const Layout* layout = &handle_->get_layout();
+    const Layout* layout = &get_layout();
     if (follows_loss && layout->get_status()) {
-      if (previous_handle_ && !previous_handle_->get_layout().get_ticket().empty()) {
-        layout = &previous_handle_->get_layout();
+      const std::shared_ptr<Handle>& previous = shared_->get_previous_handle();
+      if (previous && !previous->get_layout().get_ticket().empty()) {
+        layout = &previous->get_layout();
       } else {
         effect = std::min(effect, LossEffect::kIsIncomplete);
       }
@@ -440,19 +405,21 @@ class OpenFile final : public File {
       request.set_ends_append(true);
       return handle.get_layout().call<pb::LayoutGet>(std::move(request));
     }));
-    reopen_request_.clear_append();
-    handle_->set_append(false);
+    shared_->end_append();
     co_return Status();
   }
 
-  // If writes are lost, returns once the file has its mark.
-  Task<Status> commit_handle(std::shared_ptr<Handle> handle,
-                             Writer::CommitMode mode = Writer::CommitMode::kNormal) {
+  Task<Status> commit_writes(std::shared_ptr<Cursor> cursor,
+                             CommitTiming timing = CommitTiming::kImmediate) {
     std::optional<ActivityRecorder::Timer> timer;
-    if (!handle->get_writer().get_uncommitted_range().is_empty()) {
+    if (has_uncommitted_writes(*cursor))
       timer.emplace(session_.get_activity(), label_, pb::CALL_COMMIT);
-    }
-    const Status status = co_await handle->get_writer().commit(mode);
+    co_return co_await commit_stream(*cursor, timing);
+  }
+
+  // If writes are lost, returns once the file has its mark.
+  Task<Status> commit_stream(Cursor& cursor, CommitTiming timing) {
+    const Status status = co_await cursor.handle->get_writer().commit_stream(cursor.stream, timing);
     if (!status) co_await session_.delay_failure();
     co_return status;
   }
@@ -460,7 +427,7 @@ class OpenFile final : public File {
   template <typename M>
   [[nodiscard]] typename M::Request make_lock_request(pb::FileLock lock) const {
     typename M::Request request;
-    *request.mutable_context() = reopen_request_.context();
+    *request.mutable_context() = request_.context();
     request.set_file_id(get_file_id());
     *request.mutable_lock() = std::move(lock);
     return request;
@@ -473,52 +440,58 @@ class OpenFile final : public File {
 
   [[nodiscard]] Status check_access(pb::Iomode iomode) const {
     const bool is_read = iomode == pb::IOMODE_READ;
-    if (is_read ? reopen_request_.read() : reopen_request_.write()) return {};
+    if (is_read ? request_.read() : request_.write()) return {};
     return make_error(ErrorCode::kBadHandle, "file {} is not open for {}", get_file_id(),
                       is_read ? "reading" : "writing");
   }
 
   [[nodiscard]] Status check_locks() const {
-    const bool has_lost_locks = options_.lock_owner ? file_->has_lost_locks.at(*options_.lock_owner)
-                                                    : file_->lock_loss_count != lock_loss_count_;
-    if (!has_lost_locks) return {};
+    if (!has_lost_locks()) return {};
     return make_error(ErrorCode::kDataLost, "locks on file {} ended with the client's lease",
                       get_file_id());
   }
 
-  // Runs `operation`, and again on a new layout if it failed because its layout had ended.
+  // Runs `operation`, and again on a new layout if it failed because its layout had ended. It takes
+  // the Handle, and may take the Cursor too.
   template <typename Outcome, typename Operation>
   Task<Outcome> run_on_handle(Operation operation) {
     while (true) {
-      if (!handle_->get_layout().get_status()) CO_RETURN_IF_ERROR(co_await reopen_handle());
+      if (!cursor_->handle->get_layout().get_status()) CO_RETURN_IF_ERROR(co_await reopen_handle());
       CO_RETURN_IF_ERROR(check_open());
       CO_RETURN_IF_ERROR(check_locks());
-      const std::shared_ptr<Handle> handle = handle_;
-      Outcome outcome = co_await operation(*handle);
-      if (outcome || handle->get_layout().get_status()) co_return outcome;
+      const std::shared_ptr<Cursor> cursor = cursor_;
+      Outcome outcome = co_await start_operation(operation, *cursor);
+      if (outcome || cursor->handle->get_layout().get_status()) co_return outcome;
       if (!Layout::is_revocation(outcome.error())) {
-        std::ignore = co_await commit_handle(handle);
+        std::ignore = co_await commit_writes(cursor);
         co_return outcome;
       }
     }
   }
 
+  template <typename Operation>
+  static auto start_operation(Operation& operation, Cursor& cursor) {
+    if constexpr (std::is_invocable_v<Operation, Handle&>) {
+      return operation(*cursor.handle);
+    } else {
+      return operation(*cursor.handle, cursor);
+    }
+  }
+
   SessionState& session_;
   ActivityLabel label_;
-  pb::Open::Request reopen_request_;
+  pb::Open::Request request_;  // Names the file by its id.
   OpenOptions options_;
   pb::Attributes attributes_;
-  std::shared_ptr<Handle> handle_;
-  ClusterTime open_time_ = handle_->get_layout().get_stamp_floor();
-  std::shared_ptr<Handle> previous_handle_;  // That which handle_ has replaced, or null.
-  std::vector<std::shared_ptr<Handle>> unreported_handles_;  // Earlier ones, with deferred reports.
-  std::shared_ptr<Handle> ended_handle_;  // Its empty report waits for a new layout.
+  std::shared_ptr<SharedHandle> shared_;
+  std::shared_ptr<Cursor> cursor_;  // On the handle that the descriptor has used last.
+  ClusterTime open_time_ = cursor_->handle->get_layout().get_stamp_floor();
   std::shared_ptr<SharedFile> file_;
-  uint64_t lock_loss_count_;   // Of file_, at open.
-  uint64_t write_loss_count_;  // Of file_, at the last take_write_loss().
+  std::shared_ptr<const SizePin> pin_;  // From the last pin_size().
+  uint64_t lock_loss_count_;            // Of file_, at open.
+  uint64_t write_loss_count_;           // Of file_, at the last take_write_loss().
   bool is_closed_ = false;
-  Semaphore reopen_mutex_;
-  TaskScope reopen_scope_;
+  SharedHandle::Use use_;  // Empty once closed.
 };
 
 }  // namespace
@@ -530,8 +503,8 @@ Task<Result<std::shared_ptr<File>>> open_file(SessionState& session, pb::Open::R
   }
   const ActivityLabel label = session.get_activity().take_label(*request.mutable_context());
   const ActivityRecorder::Timer timer(session.get_activity(), label, pb::CALL_METADATA);
-  CO_ASSIGN_OR_RETURN(auto opened, co_await session.open_handle(request, options));
-  const bool has_layout_ended = !opened.handle->get_layout().get_status();
+  CO_ASSIGN_OR_RETURN(auto opened, co_await session.open_shared_handle(request, options));
+  const bool has_layout_ended = !opened.get_layout().get_status();
   auto file =
       std::make_shared<OpenFile>(session, std::move(request), options, label, std::move(opened));
   // The OPEN has taken effect, so it succeeds. Each later call tries again and reports a failure.

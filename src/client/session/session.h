@@ -67,8 +67,15 @@ struct SizePin {
 
 enum class SeekTarget { kData, kHole };
 
-// One open handle, with its own layout and write transaction. Calls may overlap. Once writes are
-// lost, every later write, sync and close fails. Releasing it without close() aborts its writes.
+enum class CommitTiming {
+  kImmediate,
+  // May first wait for the file's other descriptors to stop writing, so that they share the commit.
+  kWithOtherDescriptors,
+};
+
+// One descriptor. The writable ones of a file normally share a layout and its transactions. Calls
+// may overlap. Once a transaction with its writes is lost, every later write, sync and close fails.
+// Releasing the last one of a layout without close() aborts the uncommitted writes.
 class File {
  public:
   virtual ~File() = default;
@@ -78,9 +85,9 @@ class File {
   [[nodiscard]] virtual pb::Attributes get_attributes() const = 0;
   // The same, after a commit of the writes by which the Session's other handles extend the file.
   virtual Task<pb::Attributes> commit_and_get_attributes() = 0;
-  // One past the highest offset of this handle's uncommitted writes, or 0.
+  // An upper bound of the end of this handle's uncommitted writes; 0 if there are none.
   [[nodiscard]] virtual uint64_t get_uncommitted_end() const = 0;
-  // True while no other handle can write, so that writes need no ordering wait.
+  // True while no other layout can write, so that writes need no ordering wait.
   [[nodiscard]] virtual bool is_only_writer() const = 0;
   // The epoch that this handle knows. Each truncate that shrinks the file raises it.
   [[nodiscard]] virtual uint64_t get_epoch() const = 0;
@@ -108,7 +115,7 @@ class File {
   // Commits every write that has returned, and refreshes the size and versions.
   virtual Task<Status> sync() = 0;
   // Commits every write that has returned. Sends no request if there is none.
-  virtual Task<Status> flush() = 0;
+  virtual Task<Status> flush(CommitTiming timing = CommitTiming::kImmediate) = 0;
   // Fails once after any handle of the file in this Session has lost writes, unless the file has
   // been repaired. As in Linux, a loss from before the open counts only if nobody has seen it.
   virtual Status take_write_loss() = 0;

@@ -55,6 +55,7 @@ Task<> SessionState::delay_failure() {
 }
 
 Task<Status> SessionState::disconnect() {
+  while (running_close_count_ > 0) co_await close_finished_.wait();
   co_await lost_write_recorder_.wait_until_recorded();
   is_disconnected_ = true;
   const Status status = co_await lease_->disconnect();
@@ -145,7 +146,10 @@ void SessionState::retire_handle(Handle& handle) {
   loss_reporter_.report_loss(layout, handle.get_writer());
   const Error& cause = layout.get_status().error();
   const bool has_lost_writes = !handle.get_writer().get_uncommitted_range().is_empty();
-  if (has_lost_writes) ++handle.get_file()->write_loss_count;
+  if (has_lost_writes) {
+    ++handle.get_file()->write_loss_count;
+    if (!is_disconnected_) loss_reporter_.request_reopen(layout);
+  }
   // A handle that the program has given up, or left open at a disconnect, may have been unfinished.
   if (handle.is_writable() && !has_lost_writes && !layout.is_closed() && !is_disconnected_ &&
       cause.code != ErrorCode::kBadHandle && !layout.get_ticket().empty()) {

@@ -5,10 +5,17 @@
 #include "client/session/handle.h"
 #include "client/session/held_locks.h"
 #include "client/session/idle_handles.h"
+#include "client/session/joinable_handles.h"
 #include "client/session/lost_write_recorder.h"
+#include "client/session/request_sharer.h"
 #include "client/session/unlock_retrier.h"
 
 namespace leasefs::client {
+
+struct OpenedHandle {
+  std::shared_ptr<Handle> handle;
+  pb::Attributes attributes;
+};
 
 class SessionState {
  public:
@@ -32,6 +39,7 @@ class SessionState {
   ActivityRecorder& get_activity() { return activity_; }
   HeldLocks& get_locks() { return locks_; }
   UnlockRetrier& get_unlock_retrier() { return unlock_retrier_; }
+  JoinableHandles& get_joinable_handles() { return joinable_handles_; }
   LossReporter& get_loss_reporter() { return loss_reporter_; }
   // For a call that is about to fail for a loss: waits until it is reported, and briefly until its
   // exact ranges are recorded.
@@ -47,7 +55,14 @@ class SessionState {
   Task<Result<typename M::Reply>> call(typename M::Request request, Attempt* attempt = nullptr) {
     const ActivityLabel label = take_label(request);
     const ActivityRecorder::Timer timer(activity_, label, pb::CALL_METADATA);
-    co_return co_await send_request<M>(request, attempt);
+    const auto send = [&] { return send_request<M>(request, attempt); };
+    if constexpr (std::is_same_v<M, pb::Stat>) {
+      co_return co_await stat_sharer_.run_request(request.SerializeAsString(), send);
+    } else if constexpr (std::is_same_v<M, pb::StatFileSystem>) {
+      co_return co_await statistics_sharer_.run_request(request.SerializeAsString(), send);
+    } else {
+      co_return co_await send();
+    }
   }
   // As call(), without recording the activity.
   template <typename M>
@@ -70,16 +85,29 @@ class SessionState {
   Task<Result<pb::ReadDirectory::Reply>> read_directory(pb::ReadDirectory::Request request);
   // Returns nothing unless `location` is the id of a file with a confirmed directory lease.
   Task<std::optional<pb::Stat::Reply>> stat_leased_file(const pb::Location& location);
-  // Closes a read-only handle in the background, unless an open reuses it soon.
+  // Closes a read-only handle in the background, unless it has other uses or an open reuses it
+  // soon.
   void close_read_only(OpenResult opened, const pb::Open::Request& request);
 
-  // The handle's layout may have ended since the request took effect.
-  Task<Result<OpenResult>> open_handle(pb::Open::Request request, OpenOptions options);
+  // Runs SharedHandle::close() in the background.
+  void start_close(std::shared_ptr<SharedHandle> shared);
+
+  // For a descriptor. The layout may have ended since the request took effect.
+  Task<Result<OpenResult>> open_shared_handle(pb::Open::Request request, OpenOptions options);
+  // Sends one OPEN. The result is a new handle, or `joined` if the metadata server agrees.
+  Task<Result<OpenedHandle>> open_handle(pb::Open::Request request, OpenOptions options,
+                                         std::shared_ptr<Handle> joined = nullptr);
   // Null if the Session does not have the file open.
   [[nodiscard]] std::shared_ptr<SharedFile> find_file(FileId file_id) const;
   [[nodiscard]] bool has_uncommitted_writes() const;
 
  private:
+  // The reply to a STATPATH, and the handle that it has opened, if any.
+  struct PathLookup {
+    pb::StatPath::Reply reply;
+    SharedHandle::Use use;
+  };
+
   template <typename Request>
   ActivityLabel take_label(Request& request) const {
     if constexpr (requires { request.mutable_context(); }) {
@@ -96,9 +124,18 @@ class SessionState {
   // Returns the number for finish_open(). Surround each request that may grant a layout with them.
   uint64_t begin_open();
   void finish_open(uint64_t open_number);
+  Task<Result<PathLookup>> send_stat_path(const pb::StatPath::Request& request);
+  Task<std::optional<OpenResult>> take_idle_handle(const pb::Open::Request& request,
+                                                   const OpenOptions& options);
+  Task<Result<OpenResult>> open_or_join(pb::Open::Request request, OpenOptions options);
+  SharedHandle::Use share_handle(const pb::Open::Request& request, OpenOptions options,
+                                 std::shared_ptr<Handle> handle);
+  Task<> run_close(std::shared_ptr<SharedHandle> shared);
+  static void apply_open_reply(const Attempt& attempt, Layout& layout, pb::Open::Reply& reply);
   // `reply` is null if the layout has ended. May modify its layout.
   Result<std::shared_ptr<Handle>> create_handle(const Attempt& attempt, FileId file_id,
-                                                pb::Open::Reply* reply, bool is_writable,
+                                                pb::Open::Reply* reply,
+                                                const pb::Open::Request& request,
                                                 OpenOptions options);
   [[nodiscard]] bool has_open_below(uint64_t open_number) const;
   bool may_be_opening(LayoutId layout_id);
@@ -144,7 +181,21 @@ class SessionState {
   LossReporter loss_reporter_;
   UnlockRetrier unlock_retrier_{runtime_, locks_};
   TaskScope scope_;
+  JoinableHandles joinable_handles_;
+  size_t running_close_count_ = 0;
+  Condition close_finished_{runtime_};
+  TaskScope close_scope_;
   IdleHandles idle_handles_{runtime_};
+  // A call's timeout starts with its request, so it grows by at most this much.
+  Duration max_sharing_delay_ = options_.operation_timeout / 8;
+  RequestSharer<Result<pb::Stat::Reply>> stat_sharer_{runtime_, max_sharing_delay_};
+  RequestSharer<Result<pb::StatFileSystem::Reply>> statistics_sharer_{runtime_, max_sharing_delay_};
+  RequestSharer<Result<PathLookup>> path_sharer_{runtime_, max_sharing_delay_};
+  // Any other error may come from the Precondition of the call that has sent the request.
+  RequestSharer<Result<OpenResult>> open_sharer_{
+      runtime_, max_sharing_delay_, [](const Result<OpenResult>& result) {
+        return result || has_error(result, ErrorCode::kTimeout);
+      }};
   LostWriteRecorder lost_write_recorder_{runtime_, *this};
   std::optional<rpc::Dispatcher> dispatcher_;
 };

@@ -18,6 +18,10 @@ class SizePinner {
   Task<Result<std::shared_ptr<const SizePin>>> pin_size(SizePin::RecallHandler on_recall);
   // Call it directly before LayoutState::begin_release(), with no suspension in between.
   Task<> prepare_release(LayoutRelease release);
+  // For a descriptor that closes while others keep the layout. Does nothing unless `pin` is held.
+  void abandon_pin(const SizePin* pin) {
+    if (pin_ && pin_.get() == pin) std::exchange(pin_, nullptr)->state = SizePin::State::kLost;
+  }
   // Call it once the layout has ended.
   void record_layout_end();
 

@@ -4,6 +4,7 @@
 
 #include "client/session/layout.h"
 #include "client/write/batch_builder.h"
+#include "client/write/write_stream.h"
 #include "common/arithmetic.h"
 
 namespace leasefs::client {
@@ -95,6 +96,39 @@ SpaceRequirement compute_space_requirement(Striping striping, std::span<const Wr
   return requirement;
 }
 
+void SpaceForecast::add_call(ByteRange range) {
+  const ByteRange previous = std::exchange(last_call_, range);
+  if (previous.is_empty()) return;
+  history_.add_call(previous);
+  if (previous.offset != sequential_range_.end) sequential_range_.offset = previous.offset;
+  sequential_range_.end = previous.end;
+}
+
+// A large first call is presumed to start a sequential run. Without the other
+// prediction, a strided writer would ask for every record once the base grant is smaller than that.
+void SpaceForecast::add_later_calls(Striping striping, StripeBytes& requirement) const {
+  const ByteRange range = last_call_;
+  if (range.is_empty()) return;
+  const bool is_first_call = sequential_range_.is_empty();
+  if (range.offset == sequential_range_.end ||
+      (is_first_call && range.end - range.offset >= kBatchSize / 2)) {
+    const uint64_t run_length = sequential_range_.end - sequential_range_.offset;
+    add_range(striping, range.end,
+              std::clamp(std::min(run_length, kMaxPredictedBytes) * kSequentialGrowthFactor,
+                         kMinSequentialBytes, kMaxPredictedBytes),
+              requirement);
+    return;
+  }
+  StripeBytes parts;
+  for (const ByteRange call : history_.predict_calls(range, kMaxPredictedBytes)) {
+    add_range(striping, call.offset, call.end - call.offset, parts);
+  }
+  // Each call may find its stripe's batch sealed, and need another.
+  for (const auto& [stripe, byte_count] : parts) {
+    requirement.emplace_back(stripe, byte_count + kBytesPerBatch);
+  }
+}
+
 void SpaceGrant::Charge::add_bytes(uint64_t byte_count) {
   *held_bytes_ += byte_count;
   byte_count_ += byte_count;
@@ -148,10 +182,6 @@ bool SpaceGrant::covers(const SpaceRequirement& requirement) const {
 
 SpaceGrant::Charges SpaceGrant::charge_call(const SpaceRequirement& requirement) {
   quota_.use_bytes(compute_quota_bytes(requirement));
-  ByteRange range = requirement.range;
-  history_.add_call(range);
-  if (range.offset == sequential_range_.end) range.offset = sequential_range_.offset;
-  sequential_range_ = range;
   Charges charges;
   for (const auto& [stripe, byte_count] : requirement.stripe_bytes) {
     StripeSpace& space = stripes_[stripe];
@@ -169,31 +199,29 @@ SpaceGrant::Charge SpaceGrant::charge_batch(uint32_t stripe) {
   return charge;
 }
 
-// A large first call is presumed to start a sequential run. Without the other
-// prediction, a strided writer would ask for every record once the base grant is smaller than that.
-StripeBytes SpaceGrant::predict_requirement(ByteRange range) const {
+// A request returns the unused space of all descriptors, so it asks for all of them.
+StripeBytes SpaceGrant::predict_requirement(const SpaceForecast& own_forecast,
+                                            const WriteStreamSet& streams) const {
   const Striping striping = layout_.get_placement()->get_striping();
-  StripeBytes requirement;
-  const bool is_first_call = sequential_range_.is_empty();
-  if (range.offset == sequential_range_.end ||
-      (is_first_call && range.end - range.offset >= kBatchSize / 2)) {
-    const uint64_t run_length = sequential_range_.end - sequential_range_.offset;
-    add_range(striping, range.end,
-              std::clamp(std::min(run_length, kMaxPredictedBytes) * kSequentialGrowthFactor,
-                         kMinSequentialBytes, kMaxPredictedBytes),
-              requirement);
-  } else {
-    for (const ByteRange call : history_.predict_calls(range, kMaxPredictedBytes)) {
-      add_range(striping, call.offset, call.end - call.offset, requirement);
+  std::vector<uint64_t> byte_counts(striping.stripe_count);
+  for (const SpaceForecast* forecast : streams.list_forecasts()) {
+    StripeBytes parts;
+    forecast->add_later_calls(striping, parts);
+    // That call may be waiting for space too.
+    if (const ByteRange call = forecast->get_last_call(); forecast != &own_forecast) {
+      add_range(striping, call.offset, call.end - call.offset, parts);
     }
-    // Each call may find its stripe's batch sealed, and need another.
-    for (auto& [stripe, byte_count] : requirement) byte_count += kBytesPerBatch;
+    for (const auto& [stripe, byte_count] : parts) byte_counts[stripe] += byte_count;
   }
-  merge_stripes(requirement);
+  StripeBytes requirement;
+  for (uint32_t stripe = 0; stripe < striping.stripe_count; ++stripe) {
+    if (byte_counts[stripe] > 0) requirement.emplace_back(stripe, byte_counts[stripe]);
+  }
   return requirement;
 }
 
-Task<Status> SpaceGrant::request_space(SpaceRequirement requirement) {
+Task<Status> SpaceGrant::request_space(SpaceRequirement requirement, const SpaceForecast& forecast,
+                                       const WriteStreamSet& streams) {
   const auto permit = co_await request_mutex_.acquire();
   Backoff backoff = layout_.create_backoff();
   while (!covers(requirement)) {
@@ -201,7 +229,7 @@ Task<Status> SpaceGrant::request_space(SpaceRequirement requirement) {
     *request.mutable_write_range() = encode_range(requirement.range);
     request.set_write_bytes(requirement.byte_count);
     encode_requirement(requirement.stripe_bytes, *request.mutable_required());
-    encode_requirement(predict_requirement(requirement.range), *request.mutable_desired());
+    encode_requirement(predict_requirement(forecast, streams), *request.mutable_desired());
     CO_ASSIGN_OR_RETURN(const auto reply, co_await send_request(std::move(request)));
     if (reply.has_grant() || !is_limited_) continue;
     if (!layout_.may_keep_waiting(backoff, "space", reply.delay_reason())) {

@@ -16,6 +16,7 @@
 namespace leasefs::client {
 
 class Layout;
+class WriteStreamSet;
 
 // An upper bound of log bytes, by ascending stripe.
 using StripeBytes = absl::InlinedVector<std::pair<uint32_t, uint64_t>, 2>;
@@ -26,6 +27,21 @@ struct SpaceRequirement {
   ByteRange range;          // Its hull.
 };
 SpaceRequirement compute_space_requirement(Striping striping, std::span<const WritePiece> pieces);
+
+// Predicts the space that the write calls of one descriptor will need.
+class SpaceForecast {
+ public:
+  // Call it once for each write call, before that asks for space.
+  void add_call(ByteRange range);
+  // Adds the calls after the last one to `requirement`, in any order of stripes.
+  void add_later_calls(Striping striping, StripeBytes& requirement) const;
+  [[nodiscard]] ByteRange get_last_call() const { return last_call_; }
+
+ private:
+  ByteRange last_call_;
+  ByteRange sequential_range_;  // Written by the consecutive calls before `last_call_`.
+  WriteHistory history_;        // Without `last_call_`.
+};
 
 // Until set_initial_grant() it is unlimited, as under a metadata server without space accounting.
 class SpaceGrant {
@@ -74,8 +90,9 @@ class SpaceGrant {
   Charge charge_batch(uint32_t stripe);
 
   // Returns once the grant has covered `requirement`. Fails with kNoSpace or kQuotaExceeded if it
-  // cannot. The writes that were charged earlier keep their space.
-  Task<Status> request_space(SpaceRequirement requirement);
+  // cannot. The writes that were charged earlier keep their space. `forecast` is the caller's.
+  Task<Status> request_space(SpaceRequirement requirement, const SpaceForecast& forecast,
+                             const WriteStreamSet& streams);
   // Returns the unused part in the background; after a commit, if the round is a new one.
   void handle_recall(ClusterTime commit_round_time);
 
@@ -98,7 +115,8 @@ class SpaceGrant {
   pb::GetSpace::Request release_unused_space();
   Task<Result<pb::GetSpace::Reply>> send_request(pb::GetSpace::Request request);
   Task<> return_unused_space();
-  [[nodiscard]] StripeBytes predict_requirement(ByteRange range) const;
+  [[nodiscard]] StripeBytes predict_requirement(const SpaceForecast& own_forecast,
+                                                const WriteStreamSet& streams) const;
 
   Layout& layout_;
   Callback send_batches_;
@@ -110,9 +128,7 @@ class SpaceGrant {
   std::map<uint32_t, StripeSpace> stripes_;
   uint64_t unreported_stored_bytes_ = 0;  // Of the grants before the current one.
   uint64_t sequence_ = 0;
-  ByteRange sequential_range_;  // Written by the latest consecutive calls.
   QuotaAllowance quota_;
-  WriteHistory history_;
   Semaphore request_mutex_;
   TaskScope scope_;
 };

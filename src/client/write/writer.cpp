@@ -18,6 +18,7 @@ constexpr Duration kRecordPollInterval = 200us;
 
 // The progress of one write() or append().
 struct Writer::WriteCall {
+  WriteStream& stream;
   std::span<const WritePiece> pieces;
   ByteRange range;
   LocalTime* return_time = nullptr;
@@ -60,7 +61,8 @@ Writer::Writer(Layout& layout, WriteBuffer& buffer, OpenOptions options, Callbac
       on_commit_end_(std::move(on_commit_end)),
       open_(std::make_shared<Transaction>(Transaction{.number = 1})),
       changed_(layout.get_runtime()),
-      commit_mutex_(layout.get_runtime(), 1),
+      commit_ended_(layout.get_runtime()),
+      streams_(layout.get_runtime()),
       append_mutex_(layout.get_runtime(), 1),
       sender_(layout) {
   if (layout.get_lease()->get_options().commits_by_age) {
@@ -69,9 +71,9 @@ Writer::Writer(Layout& layout, WriteBuffer& buffer, OpenOptions options, Callbac
   }
 }
 
-Task<Status> Writer::write(std::span<const WritePiece> pieces, ByteRange range,
+Task<Status> Writer::write(WriteStream& stream, std::span<const WritePiece> pieces, ByteRange range,
                            LocalTime* return_time) {
-  WriteCall call{.pieces = pieces, .range = range, .return_time = return_time};
+  WriteCall call{.stream = stream, .pieces = pieces, .range = range, .return_time = return_time};
   co_return co_await run_call(call);
 }
 
@@ -96,25 +98,27 @@ Task<Result<ReservedStamps>> Writer::reserve_stamps(ByteRange range, size_t coun
   co_return stamps;
 }
 
-Task<Status> Writer::write_with_stamps(std::span<const WritePiece> pieces, ByteRange range,
-                                       ReservedStamps stamps) {
+Task<Status> Writer::write_with_stamps(WriteStream& stream, std::span<const WritePiece> pieces,
+                                       ByteRange range, ReservedStamps stamps) {
   LEASEFS_CHECK(pieces.size() <= stamps.count);
   if (stamps.layout_id != layout_.get_id()) {
     co_return make_error(ErrorCode::kWouldBlock, "layout {} of the reserved stamps has ended",
                          stamps.layout_id);
   }
-  WriteCall call{.pieces = pieces, .range = range, .reserved_stamps = &stamps};
+  WriteCall call{.stream = stream, .pieces = pieces, .range = range, .reserved_stamps = &stamps};
   co_return co_await run_call(call);
 }
 
-Task<Result<uint64_t>> Writer::append(std::string_view bytes, AppendOptions options) {
+Task<Result<uint64_t>> Writer::append(WriteStream& stream, std::string_view bytes,
+                                      AppendOptions options) {
   const auto permit = co_await append_mutex_.acquire();
   // After an eviction, others may have changed the size.
   if (layout_.permits(kWholeFile, pb::IOMODE_WRITE)) {
     CO_RETURN_IF_ERROR(co_await layout_.confirm_view());
   }
   WritePiece piece{.bytes = bytes};
-  WriteCall call{.pieces = {&piece, 1},
+  WriteCall call{.stream = stream,
+                 .pieces = {&piece, 1},
                  .range = kWholeFile,
                  .appended_piece = &piece,
                  .append_options = std::move(options)};
@@ -139,6 +143,8 @@ bool Writer::must_append_yield() const {
 }
 
 Task<Status> Writer::run_call(WriteCall& call) {
+  call.stream.begin_call();
+  const absl::Cleanup on_exit = [&call] { call.stream.finish_call(); };
   while (!call.is_complete()) {
     if (!try_admit_call(call)) CO_RETURN_IF_ERROR(co_await admit_call(call));
     // After a split, the rest of the call may follow another program's truncate.
@@ -167,7 +173,7 @@ Task<Status> Writer::run_call(WriteCall& call) {
     }
   }
   // A commit may have included this call before the layout ended.
-  if (!layout_.get_status()) co_return co_await commit();
+  if (!layout_.get_status()) co_return co_await commit_stream(call.stream);
   co_return Status();
 }
 
@@ -225,10 +231,13 @@ bool Writer::take_stamps(WriteCall& call) {
 // The whole call is checked at once, so that one which fails for lack of space has no effect.
 bool Writer::has_space(WriteCall& call) {
   if (WritePiece* piece = call.appended_piece) {
-    piece->offset = std::max(layout_.get_view().get_size(), get_uncommitted_range().end);
+    piece->offset =
+        std::max({layout_.get_view().get_size(), get_uncommitted_range().end, admitted_end_});
   }
+  const bool is_first_check = call.space_requirement.range.is_empty();
   call.space_requirement =
       compute_space_requirement(layout_.get_placement()->get_striping(), call.pieces);
+  if (is_first_check) call.stream.get_space_forecast().add_call(call.space_requirement.range);
   call.lacks_space = !space_grant_.covers(call.space_requirement);
   return !call.lacks_space;
 }
@@ -246,7 +255,8 @@ Task<Status> Writer::admit_call(WriteCall& call) {
       continue;
     }
     if (call.lacks_space) {
-      CO_RETURN_IF_ERROR(co_await space_grant_.request_space(call.space_requirement));
+      CO_RETURN_IF_ERROR(co_await space_grant_.request_space(
+          call.space_requirement, call.stream.get_space_forecast(), streams_));
       continue;
     }
     const bool needs_exclusive = call.appended_piece != nullptr && !layout_.is_only_writer();
@@ -274,8 +284,11 @@ ClusterTime Writer::get_merge_floor(const WriteCall& call) {
 // Returns when `call` is complete, the layout has ended, or an urgent commit splits the call.
 Task<> Writer::buffer_pieces(WriteCall& call) {
   ++admitted_call_count_;
+  admitted_end_ = std::max(admitted_end_, call.space_requirement.range.end);
   const absl::Cleanup on_exit = [this] {
-    if (--admitted_call_count_ == 0 && pause_count_ > 0) changed_.notify_all();
+    if (--admitted_call_count_ > 0) return;
+    admitted_end_ = 0;
+    if (pause_count_ > 0) changed_.notify_all();
   };
   Runtime& runtime = layout_.get_runtime();
   // A call that a commit splits counts in both transactions.
@@ -346,6 +359,7 @@ void Writer::reserve_fragment(WriteCall& call, uint64_t offset, std::string_view
       call.batches.push_back(batch);
     }
   }
+  call.stream.record_transaction(open_->number);
   open_->written_range = open_->written_range.get_hull({offset, offset + bytes.size()});
   open_->ranges.add_range({offset, offset + bytes.size()});
   // The slack amortizes the cost of a reduction.
@@ -392,6 +406,7 @@ void Writer::handle_layout_change() {
   if (layout_.get_status()) return;
   send_partial_batches();
   changed_.notify_all();
+  streams_.notify_waiters();
 }
 
 }  // namespace leasefs::client

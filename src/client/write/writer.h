@@ -5,9 +5,11 @@
 #include "client/write/commit_scheduler.h"
 #include "client/write/resize_canceller.h"
 #include "client/write/stamp_lease.h"
+#include "client/write/write_stream.h"
 
 namespace leasefs::client {
 
+// The descriptors that share the layout each have a WriteStream.
 // Writes that are uncommitted when the layout ends are lost, and every later commit() fails.
 class Writer {
  public:
@@ -37,15 +39,18 @@ class Writer {
   Writer(Layout& layout, WriteBuffer& buffer, OpenOptions options, Callback on_commit_end);
 
   // `range` is the hull of `pieces`, and is not empty.
-  Task<Status> write(std::span<const WritePiece> pieces, ByteRange range, LocalTime* return_time);
+  Task<Status> write(WriteStream& stream, std::span<const WritePiece> pieces, ByteRange range,
+                     LocalTime* return_time);
   Task<Result<ReservedStamps>> reserve_stamps(ByteRange range, size_t count);
-  Task<Status> write_with_stamps(std::span<const WritePiece> pieces, ByteRange range,
-                                 ReservedStamps stamps);
-  Task<Result<uint64_t>> append(std::string_view bytes, AppendOptions options);
+  Task<Status> write_with_stamps(WriteStream& stream, std::span<const WritePiece> pieces,
+                                 ByteRange range, ReservedStamps stamps);
+  Task<Result<uint64_t>> append(WriteStream& stream, std::string_view bytes, AppendOptions options);
   // Returns when no appended record is incomplete. See AppendOptions.
   Task<> wait_for_appended_record();
   // Commits every write call that has started.
   Task<Status> commit(CommitMode mode = CommitMode::kNormal);
+  // Commits the writes of `stream`, and fails only if some of those are lost.
+  Task<Status> commit_stream(WriteStream& stream, CommitTiming timing = CommitTiming::kImmediate);
   // Records the `writes` of a MARKINCOMPLETE on their replicas, and closes the layout.
   Task<Status> commit_lost_writes(std::span<const LostWrite> writes, uint64_t loss_id,
                                   uint64_t report_id);
@@ -53,6 +58,7 @@ class Writer {
   Task<> wait_for_last_stamp();
   // Not before the time at which the last call took its stamps, although a leased stamp may be.
   [[nodiscard]] Stamp get_last_stamp() const { return last_call_time_; }
+  WriteStreamSet& get_streams() { return streams_; }
   StampLease& get_stamp_lease() { return stamp_lease_; }
   ResizeCanceller& get_resize_canceller() { return resize_canceller_; }
   SpaceGrant& get_space_grant() { return space_grant_; }
@@ -66,6 +72,17 @@ class Writer {
   [[nodiscard]] RangeSet get_uncommitted_ranges() const;
   // The same writes one by one. Requires SessionOptions::marks_lost_writes.
   [[nodiscard]] std::vector<LostWrite> list_uncommitted_writes() const;
+  // These two also count lost writes.
+  [[nodiscard]] bool has_uncommitted_writes(const WriteStream& stream) const {
+    return stream.get_last_transaction() > get_committed_number();
+  }
+  [[nodiscard]] bool has_foreign_writes(const WriteStream& stream) const {
+    return streams_.has_other_writes_after(stream, get_committed_number());
+  }
+  // True if the next commit_stream() needs a request that has not been sent.
+  [[nodiscard]] bool has_unsealed_writes(const WriteStream& stream) const {
+    return stream.get_last_transaction() == open_->number;
+  }
   // True if the next commit() will send a new request.
   [[nodiscard]] bool has_unsealed_writes() const { return !open_->stripes.empty(); }
   // While this is true, writes may still be saved although the layout has ended.
@@ -86,6 +103,10 @@ class Writer {
   void reserve_fragments(WriteCall& call);
   void reserve_fragment(WriteCall& call, uint64_t offset, std::string_view bytes);
   void send_partial_batches();
+  [[nodiscard]] uint64_t get_committed_number() const {
+    return (committing_ ? committing_ : open_)->number - 1;
+  }
+  Task<Status> commit_transactions(uint64_t last_number, CommitMode mode);
   Task<Status> commit_open_transaction(bool close);
   Task<Status> wait_until_committable(Stamp last_stamp);
   Task<Status> close_clean_layout();
@@ -116,6 +137,7 @@ class Writer {
   std::optional<LayoutVersion> only_writer_version_;
   ClusterTime only_writer_stamp_ = 0;
   size_t admitted_call_count_ = 0;
+  uint64_t admitted_end_ = 0;  // Of the calls since that count was last 0.
   size_t pause_count_ = 0;
   size_t urgent_commit_count_ = 0;
   size_t foreground_commit_count_ = 0;
@@ -123,7 +145,8 @@ class Writer {
   std::function<bool()> may_append_continue_;  // Of the last append that was admitted.
   size_t record_waiter_count_ = 0;
   Condition changed_;
-  Semaphore commit_mutex_;
+  Condition commit_ended_;
+  WriteStreamSet streams_;
   Semaphore append_mutex_;
   BatchSender sender_;
   std::optional<CommitScheduler> scheduler_;  // With SessionOptions::commits_by_age.

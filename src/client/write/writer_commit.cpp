@@ -41,10 +41,24 @@ void Writer::require_clock_verification() {
 }
 
 Task<Status> Writer::commit(CommitMode mode) {
-  const bool close = mode == CommitMode::kClose;
   const bool includes_open = has_unsealed_writes() || admitted_call_count_ > 0;
-  if (!includes_open && !committing_ && !close) co_return Status();
-  const uint64_t open_number = open_->number;
+  co_return co_await commit_transactions(open_->number - (includes_open ? 0 : 1), mode);
+}
+
+Task<Status> Writer::commit_stream(WriteStream& stream, CommitTiming timing) {
+  const uint64_t number = stream.get_last_transaction();
+  if (timing == CommitTiming::kWithOtherDescriptors) {
+    co_await streams_.wait_for_other_streams(
+        stream, [&] { return number < open_->number || !layout_.get_status(); });
+  }
+  co_return co_await commit_transactions(number, CommitMode::kNormal);
+}
+
+// All callers that wait while one commit runs share the next one.
+Task<Status> Writer::commit_transactions(uint64_t last_number, CommitMode mode) {
+  const bool close = mode == CommitMode::kClose;
+  const auto is_done = [&] { return !close && last_number <= get_committed_number(); };
+  if (is_done()) co_return Status();
 
   const size_t urgency = mode == CommitMode::kUrgent ? 1 : 0;
   urgent_commit_count_ += urgency;
@@ -53,7 +67,7 @@ Task<Status> Writer::commit(CommitMode mode) {
   if (foreground_commit_count_ == 0) {
     foreground_start_time_ = layout_.get_runtime().get_time();
     // These batches are transferred while this call waits for the background commit.
-    if (is_commit_running_) send_partial_batches();
+    if (is_commit_running_ && last_number == open_->number) send_partial_batches();
   }
   foreground_commit_count_ += foreground_count;
   const absl::Cleanup on_exit = [&] {
@@ -61,12 +75,13 @@ Task<Status> Writer::commit(CommitMode mode) {
     sender_.set_urgent(urgent_commit_count_ > 0);
     foreground_commit_count_ -= foreground_count;
   };
-  const auto permit = co_await commit_mutex_.acquire();
+  while (is_commit_running_ && !is_done()) co_await commit_ended_.wait();
+  if (is_done()) co_return Status();
   if (committing_) co_return describe_loss();
-  if (!close && (!includes_open || open_->number > open_number)) co_return Status();
   is_commit_running_ = true;
   Status status = co_await commit_open_transaction(close);
   is_commit_running_ = false;
+  commit_ended_.notify_all();
   on_commit_end_();
   co_return status;
 }
@@ -111,6 +126,7 @@ Task<Status> Writer::commit_open_transaction(bool close) {
   committing_ = std::exchange(open_, std::make_shared<Transaction>());
   open_->number = committing_->number + 1;
   if (scheduler_) scheduler_->record_seal();
+  streams_.notify_waiters();
   const Stamp last_stamp = last_stamp_;
   if (!close) pause.reset();
 

@@ -199,7 +199,7 @@ void flush_process_handles(const Request& request, const FuseHandle& handle) {
   std::erase_if(handles, [&](const auto& other) {
     return other->opening_process_id != handle.opening_process_id;
   });
-  flush_handles(request, handles);
+  flush_handles(request, handles, client::CommitTiming::kWithOtherDescriptors);
 }
 
 // The kernel sends this request for each close(), and waits for the reply.
@@ -219,9 +219,10 @@ Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* 
   }
   request.get_file_system().lost_locks.record_close(request.get_thread_id(), handle);
   // Every step runs, so that a failed commit still releases the locks.
-  const std::array statuses = {request.run_task(handle.file->flush()),
-                               handle.has_lost_stores ? report_stores(request, handle) : Status(),
-                               release_descriptor_locks(request, handle, info->lock_owner)};
+  const std::array statuses = {
+      request.run_task(handle.file->flush(client::CommitTiming::kWithOtherDescriptors)),
+      handle.has_lost_stores ? report_stores(request, handle) : Status(),
+      release_descriptor_locks(request, handle, info->lock_owner)};
   request.get_file_system().inode_barrier.wait_for_private_directory();
   request.get_file_system().unreleased_handles.record_flush(handle, request.get_thread_id());
   // An abort has ended the close() early, so the processes may have died before their inspection.
@@ -261,17 +262,17 @@ Status release_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info
 
 }  // namespace
 
-Task<Status> flush_if_open(FuseHandle& handle) {
+Task<Status> flush_if_open(FuseHandle& handle, client::CommitTiming timing) {
   const std::shared_ptr<client::File> file = handle.file;
-  const Status status = file ? co_await file->flush() : Status();
+  const Status status = file ? co_await file->flush(timing) : Status();
   co_return has_error(status, ErrorCode::kBadHandle) ? Status() : status;
 }
 
-void flush_handles(const Request& request,
-                   const std::vector<std::shared_ptr<FuseHandle>>& handles) {
+void flush_handles(const Request& request, const std::vector<std::shared_ptr<FuseHandle>>& handles,
+                   client::CommitTiming timing) {
   std::vector<Task<Status>> commits;
   for (const auto& handle : handles) {
-    if (handle->is_writable) commits.push_back(flush_if_open(*handle));
+    if (handle->is_writable) commits.push_back(flush_if_open(*handle, timing));
   }
   std::ignore = request.run_task(
       wait_for_all(request.get_file_system().context.get_runtime(), std::move(commits)));

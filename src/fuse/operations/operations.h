@@ -28,9 +28,11 @@ uint64_t get_known_size(const Request& request, const FuseHandle& handle);
 void commit_local_writes(const Request& request, FileId file_id);
 
 // Commits `handles` in parallel. A failure is reported by the handle that made the writes.
-void flush_handles(const Request& request, const std::vector<std::shared_ptr<FuseHandle>>& handles);
+void flush_handles(const Request& request, const std::vector<std::shared_ptr<FuseHandle>>& handles,
+                   client::CommitTiming timing = client::CommitTiming::kImmediate);
 // Succeeds if `handle` has been closed meanwhile.
-Task<Status> flush_if_open(FuseHandle& handle);
+Task<Status> flush_if_open(FuseHandle& handle,
+                           client::CommitTiming timing = client::CommitTiming::kImmediate);
 
 using HandleList = std::vector<std::shared_ptr<FuseHandle>>;
 // Returns the handles of the file that allow stores through a shared mapping.

@@ -81,7 +81,7 @@ Task<Result<pb::Open::Reply>> LayoutService::open_file(const Caller& caller,
   if (!caller.outcome) {
     CO_ASSIGN_OR_RETURN(layout_id, co_await open_layout(caller, request));
   } else if (term_.state.find_layout(layout_id) == nullptr) {
-    report_unused_layout(term_, caller, request);
+    if (layout_id != request.shared_layout_id()) report_unused_layout(term_, caller, request);
     if (caller.outcome_file_id != 0) {
       pb::Open::Reply reply;
       reply.mutable_attributes()->set_file_id(caller.outcome_file_id);
@@ -110,6 +110,19 @@ Status LayoutService::check_open(const Caller& caller, const pb::Open::Request& 
                       kMaxLayoutCount);
   }
   return {};
+}
+
+// The writes of a descriptor that is opened after a loss count as a rewrite, so it joins no layout
+// from before a loss, or from before a disconnection that may yet turn out to be one.
+bool LayoutService::may_join_layout(const Caller& caller, const pb::Open::Request& request,
+                                    const File& file) const {
+  const Layout* layout = term_.state.find_layout(request.shared_layout_id());
+  return layout != nullptr && layout->client_id == caller.client_id && layout->file_id == file.id &&
+         request.write() && layout->may_write && !request.execute() &&
+         (layout->may_read || !request.read()) && layout->is_append == request.append() &&
+         layout->is_privileged == is_superuser(caller.credentials) &&
+         layout->first_layout_id >=
+             std::max(get_losses(file).first_later_layout_id, sessions_.get_last_disconnect_id());
 }
 
 Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
@@ -141,7 +154,10 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
       const Layout* layout = grant_soft_layout(term_, *path.inode, caller.client_id);
       if (layout != nullptr) co_return layout->id;
     }
-    if (request.write() && !co_await admission.try_admit(*file)) continue;
+    if (request.write() && !may_join_layout(caller, request, *file) &&
+        !co_await admission.try_admit(*file)) {
+      continue;
+    }
     if (request.write() || request.truncate()) {
       CO_RETURN_IF_ERROR(directory_leases_.check_change(*path.inode));
     }
@@ -156,6 +172,10 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
         co_await conflict_queue_.get_recalls().flush_writers_without_segments(*file,
                                                                               caller.client_id)) {
       continue;
+    }
+
+    if (!request.truncate() && may_join_layout(caller, request, *file)) {
+      co_return request.shared_layout_id();
     }
 
     InitialGrant grant{.file_id = file->id, .iomode = request.iomode()};
@@ -174,12 +194,17 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
       CO_RETURN_IF_ERROR(sessions_.check_deadline(caller, request.location()));
     }
 
+    stored::Record record;
+    if (request.truncate() && may_join_layout(caller, request, *file)) {
+      add_truncation(record, caller, *file);
+      sessions_.write_outcome(caller, std::move(record), request.shared_layout_id(), file->id);
+      co_return request.shared_layout_id();
+    }
     // The first write then asks again, and gets the error.
     if (grant.iomode == pb::IOMODE_WRITE && !prepare_for_writing(*file)) {
       grant.iomode = pb::IOMODE_READ;
     }
     grant.is_only_writer = grant.iomode == pb::IOMODE_WRITE && claim.confers_only_writer();
-    stored::Record record;
     if (request.truncate()) add_truncation(record, caller, *file);
     const LayoutId layout_id = write_layout(caller, request, grant, std::move(record));
     admission.extend_until_durable();

@@ -46,6 +46,8 @@ class LayoutService {
   };
 
   [[nodiscard]] Status check_open(const Caller& caller, const pb::Open::Request& request) const;
+  [[nodiscard]] bool may_join_layout(const Caller& caller, const pb::Open::Request& request,
+                                     const File& file) const;
   Task<Result<LayoutId>> open_layout(const Caller& caller, const pb::Open::Request& request);
   Result<LayoutId> create_file(const Caller& caller, const pb::Open::Request& request,
                                const ResolvedPath& path);

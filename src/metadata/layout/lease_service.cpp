@@ -165,6 +165,7 @@ void LeaseService::write_silence(const Client& client, ClusterTime silence_time)
   change.set_client_id(client.identity.client_id());
   change.set_silence_time(silence_time);
   change.set_next_id(sessions_.get_session(client.identity.client_id()).disconnect_next_id);
+  if (silence_time != 0 && change.next_id() == 0) sessions_.record_disconnect(client);
   term_.write_record(std::move(record));
 }
 
@@ -212,6 +213,7 @@ void LeaseService::check_silent_clients() {
   for (auto& [client_id, session] : sessions_.get_sessions()) {
     if (session.disconnect_next_id == 0 && session.channel && !session.channel->is_open()) {
       session.disconnect_next_id = term_.state.next_id;
+      sessions_.record_disconnect(term_.state.clients.at(client_id));
     }
   }
   size_t removed_count = 0;
