@@ -4,6 +4,7 @@
 #include "protocol/batch.h"
 #include "protocol/placement.h"
 #include "protocol/ticket.h"
+#include "protocol/write_request.h"
 
 namespace leasefs::bench {
 namespace {
@@ -80,11 +81,10 @@ TicketReplayer::Call<pb::Write> TicketReplayer::make_write(const Server& server,
                                                            const std::string& ticket) {
   static const Buffer payload = Buffer::copy_from("stale");
   Call<pb::Write> call{.address = server.address, .payload = {payload}};
-  call.request.set_ticket(ticket);
-  call.request.set_stripe(server.stripe);
   const Extent extent{server.offset, static_cast<uint32_t>(payload.size()), 1};
-  *call.request.mutable_batch() = encode_batch({get_layout_id(ticket), kReplayTransaction, 0},
-                                               {&extent, 1}, compute_chunk_checksums(call.payload));
+  add_write_part(call.request, ticket, server.stripe,
+                 encode_batch({get_layout_id(ticket), kReplayTransaction, 0}, {&extent, 1},
+                              compute_chunk_checksums(call.payload)));
   return call;
 }
 

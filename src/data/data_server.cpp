@@ -4,6 +4,7 @@
 #include "data/copy/copy_source.h"
 #include "data/service/client_service.h"
 #include "data/service/control_loop.h"
+#include "data/service/write_service.h"
 #include "rpc/server.h"
 
 namespace leasefs::data {
@@ -88,6 +89,7 @@ class RunningDataServer final : public DataServer {
   std::optional<rpc::Server> rpc_server_{std::in_place, context_.runtime, *dispatcher_};
   ExpiryVerifier expiry_verifier_{context_};
   ClientService client_service_{context_, router_, expiry_verifier_, *dispatcher_};
+  WriteService write_service_{context_, router_, expiry_verifier_, *dispatcher_};
   CopySource copy_source_{context_, router_, *dispatcher_};
   std::optional<ControlLoop> control_loop_;
   TaskScope scope_;

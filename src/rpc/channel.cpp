@@ -16,10 +16,22 @@ Status check_frame_size(const Frame& frame) {
 Error decode_error(const std::string& body) {
   pb::ErrorReply reply;
   if (!reply.ParseFromString(body)) return {ErrorCode::kInvalidArgument, "malformed error reply"};
-  return {static_cast<ErrorCode>(reply.code()), reply.message(), reply.is_progressing()};
+  return decode_error_reply(reply);
 }
 
 }  // namespace
+
+pb::ErrorReply encode_error_reply(const Error& error) {
+  pb::ErrorReply reply;
+  reply.set_code(static_cast<uint32_t>(error.code));
+  reply.set_message(error.message);
+  reply.set_is_progressing(error.is_progressing);
+  return reply;
+}
+
+Error decode_error_reply(const pb::ErrorReply& reply) {
+  return {static_cast<ErrorCode>(reply.code()), reply.message(), reply.is_progressing()};
+}
 
 ChannelPointer Channel::create(Runtime& runtime, std::unique_ptr<Connection> connection,
                                Dispatcher* dispatcher) {
@@ -62,7 +74,9 @@ std::shared_ptr<const LocalTime> Channel::measure_next_departure() {
 }
 
 void Channel::send_request(uint16_t method, const google::protobuf::MessageLite& request,
-                           BufferList payload, Duration timeout, ReplyCallback on_reply) {
+                           BufferList payload, std::vector<uint32_t> part_sizes, Duration timeout,
+                           ReplyCallback on_reply) {
+  LEASEFS_CHECK(part_sizes.size() <= kMaxPayloadPartCount);
   if (!is_open()) return on_reply(tl::unexpected(close_reason_));
   const uint64_t call_id = next_call_id_++;
   Frame frame{FrameKind::kRequest,
@@ -70,6 +84,7 @@ void Channel::send_request(uint16_t method, const google::protobuf::MessageLite&
               call_id,
               request.SerializeAsString(),
               std::move(payload),
+              std::move(part_sizes),
               std::move(next_departure_time_)};
   if (Status status = check_frame_size(frame); !status)
     return on_reply(tl::unexpected(status.error()));
@@ -90,11 +105,7 @@ Frame Channel::encode_reply(uint64_t call_id, const google::protobuf::MessageLit
 }
 
 Frame Channel::encode_error(uint64_t call_id, const Error& error) {
-  pb::ErrorReply reply;
-  reply.set_code(static_cast<uint32_t>(error.code));
-  reply.set_message(error.message);
-  reply.set_is_progressing(error.is_progressing);
-  return {FrameKind::kError, 0, call_id, reply.SerializeAsString()};
+  return {FrameKind::kError, 0, call_id, encode_error_reply(error).SerializeAsString()};
 }
 
 void Channel::send_reply(Frame frame) {

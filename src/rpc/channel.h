@@ -12,10 +12,17 @@
 #include "common/async.h"
 #include "rpc/network.h"
 
+namespace leasefs::pb {
+class ErrorReply;
+}
+
 namespace leasefs::rpc {
 
 class Channel;
 using ChannelPointer = std::shared_ptr<Channel>;
+
+pb::ErrorReply encode_error_reply(const Error& error);
+Error decode_error_reply(const pb::ErrorReply& reply);
 
 // A reply together with its file data. A plain M::Reply converts to it.
 template <typename M>
@@ -31,8 +38,9 @@ struct Response {
 template <typename M>
 struct Call {
   typename M::Request request;
-  Buffer payload;  // As from Buffer::allocate(). Counts against the receive budget until released.
+  BufferList payload;  // One buffer per part. Counts against the receive budget until released.
   std::vector<uint32_t> payload_checksums;  // Computed on receipt.
+  std::shared_ptr<void> decoded_request;    // If set, it replaces the three fields above.
   ChannelPointer channel;
   LocalTime payload_start_time;  // When its first byte arrived.
 };
@@ -116,11 +124,11 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // kUnauthenticated.
   template <typename M>
   Future<Result<Response<M>>> call(const typename M::Request& request, Duration timeout,
-                                   BufferList payload = {}) {
+                                   BufferList payload = {}, std::vector<uint32_t> part_sizes = {}) {
     Promise<Result<Response<M>>> promise(runtime_);
-    send_request(M::ID, request, std::move(payload), timeout, [promise](Result<Frame> frame) {
-      promise.set_value(parse_response<M>(std::move(frame)));
-    });
+    send_request(
+        M::ID, request, std::move(payload), std::move(part_sizes), timeout,
+        [promise](Result<Frame> frame) { promise.set_value(parse_response<M>(std::move(frame))); });
     return promise.get_future();
   }
 
@@ -179,7 +187,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   }
 
   void send_request(uint16_t method, const google::protobuf::MessageLite& request,
-                    BufferList payload, Duration timeout, ReplyCallback on_reply);
+                    BufferList payload, std::vector<uint32_t> part_sizes, Duration timeout,
+                    ReplyCallback on_reply);
   static Frame encode_reply(uint64_t call_id, const google::protobuf::MessageLite& reply,
                             BufferList payload);
   static Frame encode_error(uint64_t call_id, const Error& error);
@@ -212,12 +221,13 @@ Task<> Dispatcher::serve_request(const Handler<M>& handler, const ReplyGate& gat
   const LocalTime request_time = channel->get_last_receive_time();
   Call<M> call{.channel = channel,
                .payload_start_time = frame.payload_start_time.value_or(request_time)};
-  if (!call.request.ParseFromString(frame.body)) {
+  if (!frame.decoded_request && !call.request.ParseFromString(frame.body)) {
     channel->send_error(frame.call_id, {ErrorCode::kInvalidArgument,
                                         fmt::format("malformed request for method {}", +M::ID)});
     co_return;
   }
-  if (!frame.payload.empty()) call.payload = std::move(frame.payload.front());
+  call.payload = std::move(frame.payload);
+  call.decoded_request = std::move(frame.decoded_request);
   call.payload_checksums = std::move(frame.payload_checksums);
   Result<Response<M>> response = co_await handler(std::move(call));
   PendingReply reply{

@@ -79,8 +79,11 @@ void FrameWriter::set_frames(std::vector<Frame>&& frames) {
   for (Frame& frame : frames_) {
     add_vector(&headers_.emplace_back(encode_frame_header(frame)), sizeof(FrameHeader), false);
     add_vector(frame.body.data(), frame.body.size(), false);
-    const bool is_spliced = frame.kind == FrameKind::kRequest &&
-                            get_total_size(frame.payload) >= kMinSplicedSize && can_splice() &&
+    add_vector(frame.part_sizes.data(), encode_part_sizes(frame).size(), false);
+    const size_t min_part_size = frame.part_sizes.empty() ? get_total_size(frame.payload)
+                                                          : std::ranges::min(frame.part_sizes);
+    const bool is_spliced = frame.kind == FrameKind::kRequest && min_part_size >= kMinSplicedSize &&
+                            can_splice() &&
                             spliced_payloads_.emplace(frame.call_id, frame.payload).second;
     for (const Buffer& buffer : frame.payload) add_vector(buffer.data(), buffer.size(), is_spliced);
   }

@@ -14,6 +14,7 @@ namespace leasefs::rpc {
 
 inline constexpr size_t kMaxBodySize = 32 * kMiB;
 inline constexpr size_t kMaxPayloadSize = 16 * kMiB;
+inline constexpr size_t kMaxPayloadPartCount = 255;
 
 // Each role has the rights of those before it.
 enum class Role : uint8_t { kClient = 1, kOperator = 2, kServer = 3 };
@@ -38,15 +39,17 @@ struct Frame {
   uint16_t method = 0;
   uint64_t call_id = 0;
   std::string body;    // A Protocol Buffers message.
-  BufferList payload;  // File data. On receipt: empty, or one buffer as from Buffer::allocate().
+  BufferList payload;  // File data. On receipt: one buffer per part, as from Buffer::allocate().
+  std::vector<uint32_t> part_sizes;  // They divide the payload. Without them it is one part.
 
   // For clock probes; a Connection may ignore both. If `departure_time` is set, it is advanced to
   // a time before the frame leaves. `arrival_time` is a time after the frame reached this machine.
   std::shared_ptr<LocalTime> departure_time;
   std::optional<LocalTime> arrival_time;
 
-  // On receipt of a request: the chunk checksums of `payload` as it arrived.
+  // On receipt of a request: the chunk checksums of each part in turn, as it arrived.
   std::vector<uint32_t> payload_checksums;
+  std::shared_ptr<void> decoded_request;  // See Network::set_request_decoder().
   // When `payload` began to arrive; unset if the frame arrived in one piece.
   std::optional<LocalTime> payload_start_time;
 };
@@ -90,6 +93,7 @@ class Listener {
 class Network {
  public:
   using AcceptCallback = std::function<void(std::unique_ptr<Connection>)>;
+  using RequestDecoder = std::function<std::shared_ptr<void>(Frame&)>;
 
   virtual ~Network() = default;
 
@@ -108,6 +112,10 @@ class Network {
   virtual void enable_priorities() {}
   // Gives the frames of accepted peers arrival times. Must be called before any Listener exists.
   virtual void enable_arrival_times() {}
+  // Lets the network invoke `decode` for received requests with `method`, in parallel with the
+  // Runtime's callbacks. It may take the frame's payload, and returns the frame's decoded_request
+  // or null. Must be called at most once, before any connection or Listener exists.
+  virtual void set_request_decoder(uint16_t /*method*/, const RequestDecoder& /*decode*/) {}
   // The TCP segments that have reached this machine out of order or twice: signs of
   // retransmissions.
   [[nodiscard]] virtual uint64_t count_irregular_segments() const { return 0; }

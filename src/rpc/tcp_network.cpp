@@ -214,6 +214,11 @@ class TcpNetwork final : public Network {
 
   void enable_arrival_times() override { environment_->has_accepted_arrival_times = true; }
 
+  void set_request_decoder(uint16_t method, const RequestDecoder& decode) override {
+    environment_->decoded_method = method;
+    environment_->decode_request = decode;
+  }
+
   void enable_priorities() override {
     environment_->priority_context = &environment_->runtime.start_reserved_io_thread();
   }

@@ -113,9 +113,10 @@ ClockReading TcpStream::read_clocks() const {
 
 // Asio's reads do not return control messages.
 void TcpStream::receive_timestamped_bytes() {
-  const auto [in_place, staging] = decoder_.get_receive_buffers();
-  std::array vectors{iovec{in_place.data(), in_place.size()},
-                     iovec{staging.data(), staging.size()}};
+  absl::InlinedVector<iovec, 2> vectors;
+  for (const std::span<char> buffer : decoder_.get_receive_buffers()) {
+    vectors.push_back({buffer.data(), buffer.size()});
+  }
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
   msghdr message{.msg_iov = vectors.data(),
                  .msg_iovlen = vectors.size(),
@@ -147,9 +148,10 @@ void TcpStream::receive_bytes() {
   if (has_arrival_times_) {
     return call_when_ready<&TcpStream::receive_timestamped_bytes>(tcp::socket::wait_read);
   }
-  const auto [in_place, staging] = decoder_.get_receive_buffers();
-  const std::array buffers{asio::buffer(in_place.data(), in_place.size()),
-                           asio::buffer(staging.data(), staging.size())};
+  absl::InlinedVector<asio::mutable_buffer, 2> buffers;
+  for (const std::span<char> buffer : decoder_.get_receive_buffers()) {
+    buffers.emplace_back(buffer.data(), buffer.size());
+  }
   // A payload that arrives packet by packet would otherwise wake this thread for each.
   const size_t expected_size = decoder_.get_expected_size();
   if (is_drained_ || low_water_mark_ > expected_size) {
@@ -172,7 +174,11 @@ void TcpStream::decode_frames(size_t received_size, std::optional<LocalTime> arr
     received_frames_.front().payload_start_time = std::exchange(payload_start_time_, {});
     for (Frame& frame : received_frames_) {
       frame.arrival_time = arrival_time;
-      if (frame.kind != FrameKind::kRequest) writer_.release_payload(frame.call_id);
+      if (frame.kind != FrameKind::kRequest) {
+        writer_.release_payload(frame.call_id);
+      } else if (frame.method == environment_->decoded_method) {
+        frame.decoded_request = environment_->decode_request(frame);
+      }
     }
     receive_queue_.submit_frames(*environment_, *this, received_frames_);
     received_frames_.clear();
@@ -188,12 +194,11 @@ void TcpStream::decode_frames(size_t received_size, std::optional<LocalTime> arr
   if (!decoder_.is_paused()) receive_bytes();
 }
 
-std::optional<Buffer> TcpStream::allocate_payload(const FrameHeader& header) {
+std::optional<Buffer> TcpStream::allocate_payload(FrameKind kind, size_t size) {
   if (granted_payload_) return std::exchange(granted_payload_, std::nullopt);
-  if (static_cast<FrameKind>(header.kind) != FrameKind::kRequest)
-    return Buffer::allocate(header.payload_size);
+  if (kind != FrameKind::kRequest) return Buffer::allocate(size);
   return environment_->receive_budget->allocate_buffer(
-      header.payload_size, [self = shared_from_this()](Buffer buffer) {
+      size, [self = shared_from_this()](Buffer buffer) {
         self->post_to_io_thread([stream = self.get(), buffer = std::move(buffer)]() mutable {
           stream->granted_payload_ = std::move(buffer);
           stream->decode_frames(0);
@@ -211,8 +216,8 @@ void TcpStream::queue_frame(Frame frame) {
   }
   const bool is_tracked = frame.kind == FrameKind::kRequest && !frame.payload.empty();
   if (is_tracked && !send_tracker_.has_pending_payloads()) schedule_send_sample();
-  send_tracker_.add_frame(sizeof(FrameHeader) + frame.body.size() + get_total_size(frame.payload),
-                          is_tracked, is_tracked ? get_runtime().get_time() : LocalTime());
+  send_tracker_.add_frame(get_encoded_size(frame), is_tracked,
+                          is_tracked ? get_runtime().get_time() : LocalTime());
   queued_frames_.push_back(std::move(frame));
 }
 

@@ -26,6 +26,8 @@ struct TcpEnvironment {
   // If set, serves the connections with priority. Other I/O threads block on a full queue.
   asio::io_context* priority_context = nullptr;
   bool has_accepted_arrival_times = false;
+  std::optional<uint16_t> decoded_method;
+  Network::RequestDecoder decode_request;
 };
 
 // Socket operations run outside the runtime's mutex, always on the I/O thread that owns the socket.
@@ -74,7 +76,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   void receive_timestamped_bytes();
   [[nodiscard]] ClockReading read_clocks() const;
   void decode_frames(size_t received_size, std::optional<LocalTime> arrival_time = {});
-  std::optional<Buffer> allocate_payload(const FrameHeader& header);
+  std::optional<Buffer> allocate_payload(FrameKind kind, size_t size);
   void watch_for_stall();
   void schedule_send_sample();
   void sample_send_progress();

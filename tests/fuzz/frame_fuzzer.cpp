@@ -22,11 +22,11 @@ Frame append_valid_frame(FuzzedDataProvider& input, std::string& stream) {
 
 std::vector<Frame> decode_stream(std::string_view stream, size_t segment_size, bool is_pausing) {
   bool was_refused = false;
-  FrameDecoder decoder([&](const FrameHeader& header) -> std::optional<Buffer> {
-    LEASEFS_CHECK(header.payload_size <= kMaxPayloadSize);
+  FrameDecoder decoder([&](FrameKind /*kind*/, size_t size) -> std::optional<Buffer> {
+    LEASEFS_CHECK(size <= kMaxPayloadSize + (kMaxPayloadPartCount * kBlockSize));
     was_refused = is_pausing && !was_refused;
     if (was_refused) return std::nullopt;
-    return Buffer::allocate(header.payload_size);
+    return Buffer::allocate(size);
   });
   std::vector<Frame> frames;
   while (!stream.empty() || decoder.is_paused()) {

@@ -242,6 +242,19 @@ void SimulatedNetwork::route_packet(Packet packet) {
       [this, packet = std::move(packet)]() mutable { receive_packet(std::move(packet)); });
 }
 
+BufferList split_payload(const rpc::Frame& frame) {
+  if (get_total_size(frame.payload) == 0) return {};
+  if (frame.part_sizes.empty()) return {concatenate_buffers(frame.payload)};
+  const Buffer bytes = make_contiguous(frame.payload);
+  std::string_view rest = bytes.get_view();
+  BufferList parts;
+  for (const size_t size : frame.part_sizes) {
+    parts.push_back(Buffer::copy_from(rest.substr(0, size)));
+    rest.remove_prefix(size);
+  }
+  return parts;
+}
+
 void SimulatedNetwork::receive_packet(Packet packet) {
   const Socket socket = packet.source.get_remote();
   if (packet.kind == Packet::Kind::kConnect) return accept_connection(socket);
@@ -249,14 +262,15 @@ void SimulatedNetwork::receive_packet(Packet packet) {
   if (!socket.get_state().is_open) return transmit_packet({Packet::Kind::kClose, socket});
 
   rpc::Frame& frame = packet.frame;
-  frame.payload = get_total_size(frame.payload) == 0
-                      ? BufferList{}
-                      : BufferList{concatenate_buffers(frame.payload)};
+  frame.payload = split_payload(frame);
   const FrameEvent event{*packet.source.get_state().node, *socket.get_state().node, socket.link->id,
                          frame};
   for (const auto& observer : receive_observers_) observer(event);
   if (frame.kind == rpc::FrameKind::kRequest) {
-    frame.payload_checksums = compute_chunk_checksums(frame.payload);
+    for (const Buffer& part : frame.payload) {
+      std::ranges::copy(compute_chunk_checksums({part}),
+                        std::back_inserter(frame.payload_checksums));
+    }
   }
   // The copy keeps the callbacks alive if they destroy the connection.
   const auto callbacks = socket.get_state().callbacks;

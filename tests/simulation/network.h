@@ -30,6 +30,9 @@ struct FrameEvent {
   const rpc::Frame& frame;
 };
 
+// Returns a copy of each part of the payload.
+BufferList split_payload(const rpc::Frame& frame);
+
 enum class FrameAction { kDeliver, kHold, kDrop };
 
 class SimulatedNetwork {

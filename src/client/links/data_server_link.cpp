@@ -36,13 +36,13 @@ DataServerLink::DataServerLink(Runtime& runtime, rpc::Network& network, ServerId
                                LinkMonitor& monitor, uint32_t queue_offset)
     : runtime_(runtime),
       network_(network),
-      pool_allowance_(pool_allowance),
-      allowance_(runtime, 0),
       throttle_(throttle),
       monitor_(monitor),
       queue_offset_(queue_offset),
       name_(fmt::format("#{}", server_id)),
-      reservations_(runtime, std::bind_front(&DataServerLink::send_reserve_request, this)) {}
+      writes_(runtime, throttle, pool_allowance,
+              {std::bind_front(&DataServerLink::send_reserve_request, this),
+               std::bind_front(&DataServerLink::send_write_request, this)}) {}
 
 void DataServerLink::set_address(const pb::ServerAddress& address) {
   name_ = address.name();
@@ -89,14 +89,16 @@ bool DataServerLink::has_missed_probe() const {
 template <typename M>
 Task<Result<rpc::Response<M>>> DataServerLink::call(rpc::ChannelPointer& channel,
                                                     const typename M::Request& request,
-                                                    Duration timeout, BufferList payload) {
+                                                    Duration timeout, BufferList payload,
+                                                    std::vector<uint32_t> part_sizes) {
   if (address_.empty()) co_return make_error(ErrorCode::kDisconnected, "the address is unknown");
   if (!channel || !channel->is_open()) {
     earlier_congestion_time_ = get_congestion_time();
     channel = rpc::Channel::create(runtime_, network_.connect(address_), nullptr);
   }
   const rpc::ChannelPointer used_channel = channel;
-  auto response = co_await used_channel->call<M>(request, timeout, std::move(payload));
+  auto response =
+      co_await used_channel->call<M>(request, timeout, std::move(payload), std::move(part_sizes));
   if (response || !is_transport_error(response.error())) {
     // Any server answers a request without a server_name.
     if constexpr (requires { request.server_name(); }) is_misdirected_ = false;
@@ -112,21 +114,6 @@ Task<Result<rpc::Response<M>>> DataServerLink::call(rpc::ChannelPointer& channel
   co_return response;
 }
 
-Task<Result<WritePermit>> DataServerLink::acquire_write_permit(uint64_t payload_size,
-                                                               bool is_urgent) {
-  Semaphore::Permit throttle_permit = co_await throttle_.acquire_permit();
-  const uint64_t cost = get_write_cost(payload_size);
-  if (UnreservedAllowance& allowance = allowance_.has_room(cost) ? allowance_ : pool_allowance_;
-      allowance.has_room(cost)) {
-    co_return WritePermit{.unreserved_permit = co_await allowance.acquire_permit(cost),
-                          .throttle_permit = std::move(throttle_permit)};
-  }
-  CO_ASSIGN_OR_RETURN(const auto reservation,
-                      co_await reservations_.reserve_bytes(cost, is_urgent));
-  co_return WritePermit{.reservation_id = reservation->use_bytes(cost),
-                        .throttle_permit = std::move(throttle_permit)};
-}
-
 Task<Status> DataServerLink::send_reserve_request(pb::Reserve::Request request) {
   request.set_queue_offset(queue_offset_);
   start_write_call();
@@ -134,11 +121,10 @@ Task<Status> DataServerLink::send_reserve_request(pb::Reserve::Request request) 
   co_return Status();
 }
 
-Task<Result<pb::Write::Reply>> DataServerLink::write(pb::Write::Request& request,
-                                                     BufferList payload, Duration ticket_lifetime) {
-  request.set_server_name(name_);
+Task<Result<pb::Write::Reply>> DataServerLink::send_write_request(OutgoingWrite write) {
+  write.request.set_server_name(name_);
   start_write_call();
-  ticket_lifetime_ = ticket_lifetime;
+  ticket_lifetime_ = write.ticket_lifetime;
   const LocalTime start_time = runtime_.get_time();
   const double concurrency = throttle_.get_concurrency();
   const bool is_renewed = needs_ticket_renewal();
@@ -146,22 +132,28 @@ Task<Result<pb::Write::Reply>> DataServerLink::write(pb::Write::Request& request
   const absl::Cleanup on_exit = [&] {
     if (is_renewed) renewed_write_start_time_.reset();
   };
-  auto result = co_await call<pb::Write>(write_channel_, request,
+  auto result = co_await call<pb::Write>(write_channel_, write.request,
                                          is_renewed ? kMaxTransferDuration : kCallTimeout,
-                                         std::move(payload));
-  const bool was_congested =
-      get_congestion_time() > start_time && (result || !is_exempt_from_throttle(start_time));
+                                         std::move(write.payload), std::move(write.part_sizes));
+  const bool is_acknowledged = result && result->reply.failures_size() < write.request.parts_size();
+  const bool was_congested = get_congestion_time() > start_time &&
+                             (is_acknowledged || !is_exempt_from_throttle(start_time));
   throttle_.record_transfer({.concurrency = concurrency,
                              .duration = runtime_.get_time() - start_time,
-                             .ticket_lifetime = ticket_lifetime,
+                             .ticket_lifetime = write.ticket_lifetime,
                              .was_congested = was_congested,
-                             .is_acknowledged = result.has_value()});
+                             .is_acknowledged = is_acknowledged});
   CO_ASSIGN_OR_RETURN(auto response, std::move(result));
-  ++acknowledged_write_count_;
-  acknowledgement_time_ = runtime_.get_time();
-  const uint64_t unreserved_bytes = response.reply.unreserved_bytes();
-  allowance_.set_limit(unreserved_bytes);
-  pool_allowance_.set_limit(unreserved_bytes > 0 ? kSharedUnreservedBytes : 0);
+  for (const pb::Write::Failure& failure : response.reply.failures()) {
+    if (std::cmp_less(failure.part_index(), write.request.parts_size())) continue;
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the reply to a WRITE of {} parts has part_index {}",
+                         write.request.parts_size(), failure.part_index());
+  }
+  if (is_acknowledged) {
+    ++acknowledged_write_count_;
+    acknowledgement_time_ = runtime_.get_time();
+  }
   co_return std::move(response.reply);
 }
 
@@ -208,7 +200,6 @@ Task<> DataServerLink::run_read(const pb::Read::Request& request,
   if (response && response->reply.transfer_id() != 0) {
     pb::FinishRead::Request receipt;
     receipt.set_transfer_id(response->reply.transfer_id());
-    receipt.set_byte_count(get_total_size(response->payload));
     channel->send_notification<pb::FinishRead>(receipt);
   }
   promise.set_value(std::move(response));

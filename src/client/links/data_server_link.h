@@ -2,9 +2,7 @@
 #pragma once
 
 #include "client/links/link_monitor.h"
-#include "client/links/reservation_queue.h"
-#include "client/links/unreserved_allowance.h"
-#include "client/links/write_throttle.h"
+#include "client/links/write_queue.h"
 #include "protocol/clock_readings.pb.h"
 #include "protocol/data.pb.h"
 #include "protocol/limits.h"
@@ -12,13 +10,6 @@
 #include "rpc/channel.h"
 
 namespace leasefs::client {
-
-// The right to send one WRITE. Hold it until the reply.
-struct WritePermit {
-  uint64_t reservation_id = 0;
-  Semaphore::Permit unreserved_permit;
-  Semaphore::Permit throttle_permit;
-};
 
 // Has one channel for WRITE and CONFIRM and one for READ and PING, so that reads never queue behind
 // writes. Each is opened on first use, and until then a small READ borrows an idle write channel.
@@ -46,14 +37,13 @@ class DataServerLink {
   // True if that PING is overdue, and the read channel is still silent.
   [[nodiscard]] bool has_missed_probe() const;
 
-  // Returns when the server is ready for a payload of `payload_size` bytes; call write() at once.
-  // Waits for as long as the server is responsive and makes progress.
-  Task<Result<WritePermit>> acquire_write_permit(uint64_t payload_size, bool is_urgent);
+  // See WriteQueue. Waits for as long as the server is responsive and makes progress.
+  Task<Result<uint64_t>> write_part(WritePart part) { return writes_.write_part(std::move(part)); }
   // Counts the acknowledged WRITEs that one for this server may have waited for.
   [[nodiscard]] uint64_t get_acknowledged_write_count() const {
     return acknowledged_write_count_ + throttle_.get_throttled_write_count();
   }
-  void expedite_writes() { reservations_.expedite_reservations(); }
+  void expedite_writes() { writes_.expedite_writes(); }
 
   // True if a WRITE that starts now is not abandoned when its ticket expires. Its caller must
   // renew that ticket.
@@ -61,8 +51,6 @@ class DataServerLink {
   Task<Status> renew_ticket(std::string old_ticket, std::string new_ticket, Duration timeout);
 
   // Each of these sets the server_name of `request`, and serializes it before it first suspends.
-  Task<Result<pb::Write::Reply>> write(pb::Write::Request& request, BufferList payload,
-                                       Duration ticket_lifetime);
   Task<Result<pb::Confirm::Reply>> confirm(pb::Confirm::Request& request);
   Task<Result<rpc::Response<pb::Read>>> read(pb::Read::Request& request);
 
@@ -95,11 +83,13 @@ class DataServerLink {
   template <typename M>
   Task<Result<rpc::Response<M>>> call(rpc::ChannelPointer& channel,
                                       const typename M::Request& request, Duration timeout,
-                                      BufferList payload = {});
+                                      BufferList payload = {},
+                                      std::vector<uint32_t> part_sizes = {});
   bool is_exempt_from_throttle(LocalTime write_start_time);
   void record_failure();
   void close_channels();
   Task<Status> send_reserve_request(pb::Reserve::Request request);
+  Task<Result<pb::Write::Reply>> send_write_request(OutgoingWrite write);
   rpc::ChannelPointer& select_channel(const pb::Read::Request& request);
   // Outlives a cancelled read(), because the server waits for its FINISHREAD.
   Task<> run_read(const pb::Read::Request& request,
@@ -111,8 +101,6 @@ class DataServerLink {
 
   Runtime& runtime_;
   rpc::Network& network_;
-  UnreservedAllowance& pool_allowance_;
-  UnreservedAllowance allowance_;
   WriteThrottle& throttle_;
   LinkMonitor& monitor_;
   uint32_t queue_offset_;  // For RESERVE.
@@ -134,7 +122,7 @@ class DataServerLink {
   std::optional<LocalTime> renewed_write_start_time_;     // Set while such a WRITE runs.
   LocalTime earlier_congestion_time_ = LocalTime::min();  // Of the previous write channels.
   LocalTime busy_since_;  // When the write channel last went from idle to busy.
-  ReservationQueue reservations_;
+  WriteQueue writes_;
   TaskScope scope_;
 };
 

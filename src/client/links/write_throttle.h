@@ -26,6 +26,7 @@ class WriteThrottle {
   // Hold the permit from before the RESERVE until after record_transfer().
   Task<Semaphore::Permit> acquire_permit();
   [[nodiscard]] double get_concurrency() const;
+  [[nodiscard]] bool is_limiting() const { return window_ < kMaxWindow; }
   // True if WRITEs run one at a time, so that a repetition would be no faster.
   [[nodiscard]] bool is_serial() const { return permits_.get_capacity() == 1; }
   [[nodiscard]] bool is_pausing() const { return runtime_.get_time() < next_start_time_; }

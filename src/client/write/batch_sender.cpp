@@ -18,7 +18,8 @@ struct BatchSender::Delivery {
 
 struct BatchSender::BatchReplication {
   PendingBatch& batch;
-  pb::Write::Request request;
+  uint32_t stripe = 0;
+  pb::Batch descriptor;
   BufferList payload;
   std::list<Delivery> deliveries;
 };
@@ -92,21 +93,19 @@ Task<> BatchSender::replicate_batch(std::shared_ptr<Transaction> transaction, ui
   const auto permit = co_await layout_.get_pool().get_replication_permits().acquire(1, group);
   if (!layout_.get_status()) co_return;
 
-  BatchReplication replication{.batch = *batch};
-  replication.request.set_stripe(stripe);
+  BatchReplication replication{.batch = *batch, .stripe = stripe};
   const BatchId id{layout_.get_id(), transaction->number, sequence};
   if (batch->lost_writes) {
-    *replication.request.mutable_batch() = encode_loss_batch(id, *batch->lost_writes);
+    replication.descriptor = encode_loss_batch(id, *batch->lost_writes);
     replication.payload = {Buffer::copy_from(kLossBatchPayload)};
   } else {
-    *replication.request.mutable_batch() =
-        co_await batch->builder.encode_descriptor(layout_.get_runtime(), id);
+    replication.descriptor = co_await batch->builder.encode_descriptor(layout_.get_runtime(), id);
     replication.payload = batch->builder.take_payload();
   }
   BatchCompressor& compressor = layout_.get_pool().get_compressor();
   if (!batch->lost_writes &&
       compressor.should_compress(replication.payload, layout_.get_placement()->compression)) {
-    co_await compressor.compress_batch(*replication.request.mutable_batch(), replication.payload,
+    co_await compressor.compress_batch(replication.descriptor, replication.payload,
                                        layout_.get_placement()->stripe_unit,
                                        layout_.get_placement()->compression);
   }
@@ -132,7 +131,7 @@ Task<> BatchSender::replicate_batch(std::shared_ptr<Transaction> transaction, ui
 // Makes the deliveries match the current placement. Returns true if all are acknowledged.
 bool BatchSender::update_deliveries(BatchReplication& replication) {
   const std::shared_ptr<const Placement> placement = layout_.get_placement();
-  const StripePlacement& stripe = placement->stripes[replication.request.stripe()];
+  const StripePlacement& stripe = placement->stripes[replication.stripe];
   // A new delivery continues the timeout of a failing one. Otherwise each change of the placement
   // would restart operation_timeout.
   const auto failing = std::ranges::find_if(replication.deliveries, [](const Delivery& delivery) {
@@ -156,8 +155,8 @@ bool BatchSender::update_deliveries(BatchReplication& replication) {
     delivery.scope.spawn(deliver_batch(replication, delivery));
   }
   if (replication.deliveries.empty()) {
-    layout_.end({ErrorCode::kIo,
-                 fmt::format("stripe {} has no writable replica", replication.request.stripe())});
+    layout_.end(
+        {ErrorCode::kIo, fmt::format("stripe {} has no writable replica", replication.stripe)});
   }
   return std::ranges::all_of(replication.deliveries, [](const Delivery& delivery) {
     return delivery.incarnation.has_value();
@@ -174,7 +173,7 @@ Task<> BatchSender::deliver_batch(BatchReplication& replication, Delivery& deliv
     if (reply) {
       layout_.get_progress_reporter().record_progress();
       if (has_lacked_space) layout_.get_fault_reporter().end_space_wait();
-      delivery.incarnation = reply->incarnation();
+      delivery.incarnation = *reply;
       replication.batch.changed.notify_all();
       co_return;
     }
@@ -190,20 +189,22 @@ Task<> BatchSender::deliver_batch(BatchReplication& replication, Delivery& deliv
   }
 }
 
-Task<Result<pb::Write::Reply>> BatchSender::transmit_batch(BatchReplication& replication,
-                                                           Delivery& delivery) {
+Task<Result<uint64_t>> BatchSender::transmit_batch(BatchReplication& replication,
+                                                   Delivery& delivery) {
   DataServerLink& link = layout_.get_pool().get_link(delivery.server_id);
-  CO_ASSIGN_OR_RETURN(
-      const WritePermit permit,
-      co_await link.acquire_write_permit(get_total_size(replication.payload), is_urgent_));
-  replication.request.set_reservation_id(permit.reservation_id);
-  delivery.ticket = layout_.get_ticket();
-  delivery.epoch = layout_.get_epoch();
-  replication.request.set_ticket(delivery.ticket);
   TaskScope renewal_scope;
-  if (link.needs_ticket_renewal()) renewal_scope.spawn(renew_ticket(delivery));
-  co_return co_await link.write(replication.request, replication.payload,
-                                layout_.get_lease()->get_duration());
+  const auto take_ticket = [&]() -> const std::string& {
+    delivery.ticket = layout_.get_ticket();
+    delivery.epoch = layout_.get_epoch();
+    if (link.needs_ticket_renewal()) renewal_scope.spawn(renew_ticket(delivery));
+    return delivery.ticket;
+  };
+  co_return co_await link.write_part({.stripe = replication.stripe,
+                                      .batch = &replication.descriptor,
+                                      .payload = &replication.payload,
+                                      .is_urgent = is_urgent_,
+                                      .ticket_lifetime = layout_.get_lease()->get_duration(),
+                                      .take_ticket = std::cref(take_ticket)});
 }
 
 // A WRITE carries its ticket ahead of its payload, and the server checks it after the payload.

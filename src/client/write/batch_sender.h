@@ -31,7 +31,8 @@ class BatchSender {
                          uint32_t sequence, std::shared_ptr<PendingBatch> batch);
   bool update_deliveries(BatchReplication& replication);
   Task<> deliver_batch(BatchReplication& replication, Delivery& delivery);
-  Task<Result<pb::Write::Reply>> transmit_batch(BatchReplication& replication, Delivery& delivery);
+  // Returns the incarnation of the server.
+  Task<Result<uint64_t>> transmit_batch(BatchReplication& replication, Delivery& delivery);
   Task<> renew_ticket(const Delivery& delivery);
 
   Layout& layout_;

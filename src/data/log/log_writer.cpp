@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/arithmetic.h"
+#include "common/yield.h"
 
 namespace leasefs::data {
 namespace {
@@ -19,13 +20,6 @@ constexpr uint64_t kMinPreallocationBytes = 256 * kKiB;
 
 // Long enough for a heartbeat to report the failure.
 constexpr Duration kResetDelay = 2s;
-
-// Returns once the tasks that are ready have run. Unlike a sleep of 0, it needs no timer thread.
-Future<bool> yield_to_ready_tasks(Runtime& runtime) {
-  const Promise<bool> promise(runtime);
-  runtime.post([promise] { promise.set_value(true); });
-  return promise.get_future();
-}
 
 }  // namespace
 

@@ -1,5 +1,6 @@
 #include "data/service/admission.h"
 
+#include "data/service/request_checks.h"
 #include "rpc/key_name.h"
 
 namespace leasefs::data {
@@ -52,21 +53,20 @@ void Admission::extend_service(uint64_t term, ClusterTime serve_until) {
 
 Result<pb::Ticket> Admission::admit_ticket(std::string_view bytes, uint32_t stripe) {
   ASSIGN_OR_RETURN(pb::Ticket ticket, verify_ticket(bytes, key_));
-  if (stripe >= ticket.stripe_count() || ticket.stripe_unit() == 0) {
-    return make_error(ErrorCode::kBadTicket, "stripe {} is outside the ticket's {} stripes", stripe,
-                      ticket.stripe_count());
-  }
-  RETURN_IF_ERROR(check_ticket(ticket));
-  raise_epoch(ticket.file_id(), ticket.epoch());
+  RETURN_IF_ERROR(check_ticket_stripe(ticket, stripe));
+  RETURN_IF_ERROR(admit_verified_ticket(ticket));
   return ticket;
 }
 
-Result<pb::Ticket> Admission::admit_write_ticket(std::string_view bytes, uint32_t stripe) {
-  Result<pb::Ticket> ticket = admit_ticket(bytes, stripe);
-  if (!has_error(ticket, ErrorCode::kFenced)) return ticket;
-  // Every fence that covers the old ticket also covers its renewal.
-  const auto renewal = renewals_.find(std::string(bytes));
-  return renewal == renewals_.end() ? ticket : admit_ticket(renewal->second.bytes, stripe);
+Status Admission::admit_verified_ticket(const pb::Ticket& ticket) {
+  RETURN_IF_ERROR(check_ticket(ticket));
+  raise_epoch(ticket.file_id(), ticket.epoch());
+  return {};
+}
+
+const pb::Ticket* Admission::find_renewal(const std::string& bytes) const {
+  const auto renewal = renewals_.find(bytes);
+  return renewal == renewals_.end() ? nullptr : &renewal->second;
 }
 
 Status Admission::renew_ticket(const std::string& old_bytes, const std::string& new_bytes) {
@@ -84,7 +84,7 @@ Status Admission::renew_ticket(const std::string& old_bytes, const std::string& 
     return make_error(ErrorCode::kRetryLater, "the data server already has {} ticket renewals",
                       kMaxRenewalCount);
   }
-  renewals_[old_bytes] = {new_bytes, std::move(new_ticket)};
+  renewals_[old_bytes] = std::move(new_ticket);
   return {};
 }
 
@@ -193,8 +193,7 @@ Task<> Admission::drain_all_writes() {
 }
 
 void Admission::prune_fences() {
-  absl::erase_if(renewals_,
-                 [this](const auto& entry) { return !check_ticket(entry.second.ticket); });
+  absl::erase_if(renewals_, [this](const auto& entry) { return !check_ticket(entry.second); });
   const LocalTime now = runtime_.get_time();
   absl::erase_if(file_fences_, [&](const auto& entry) { return entry.second.expiry < now; });
   absl::erase_if(client_fence_expiries_, [&](const auto& entry) {

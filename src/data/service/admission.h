@@ -43,8 +43,10 @@ class Admission {
 
   // Checks the MAC and `stripe`, then does check_ticket(), and raises the file's epoch.
   Result<pb::Ticket> admit_ticket(std::string_view bytes, uint32_t stripe);
-  // As admit_ticket(), but with the renewal of `bytes` if that ticket has expired.
-  Result<pb::Ticket> admit_write_ticket(std::string_view bytes, uint32_t stripe);
+  // The last two of those steps.
+  Status admit_verified_ticket(const pb::Ticket& ticket);
+  // Returns null if the ticket `bytes` has no renewal.
+  [[nodiscard]] const pb::Ticket* find_renewal(const std::string& bytes) const;
   // See pb::RenewTicket.
   Status renew_ticket(const std::string& old_bytes, const std::string& new_bytes);
   // Checks the fences, the expiry and the server's own time limit: kFenced or kNotReady.
@@ -73,11 +75,6 @@ class Admission {
     LocalTime expiry;
   };
 
-  struct TicketRenewal {
-    std::string bytes;
-    pb::Ticket ticket;
-  };
-
   void raise_epoch(FileId file_id, uint64_t epoch, Duration retention);
   [[nodiscard]] bool has_running_write(const pb::Fence& fence) const;
 
@@ -91,7 +88,7 @@ class Admission {
   absl::btree_map<ClientId, LocalTime> client_fence_expiries_;
   absl::btree_map<std::pair<FileId, uint64_t>, size_t> write_counts_by_epoch_;
   absl::btree_map<ClientId, size_t> write_counts_by_client_;
-  absl::btree_map<std::string, TicketRenewal> renewals_;  // By the old ticket.
+  absl::btree_map<std::string, pb::Ticket> renewals_;  // By the old ticket.
   absl::btree_set<std::string> revoked_key_names_;
   Condition write_finished_;
 };

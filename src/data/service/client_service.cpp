@@ -1,12 +1,9 @@
 #include "data/service/client_service.h"
 
-#include <numeric>
-
 #include "data/index/index_limits.h"
-#include "data/replica/reclaimer.h"
 #include "data/service/data_map.h"
 #include "data/service/lost_holes.h"
-#include "protocol/placement.h"
+#include "data/service/request_checks.h"
 
 namespace leasefs::data {
 namespace {
@@ -15,81 +12,7 @@ namespace {
 constexpr Duration kVersionTimeout = 200ms;
 // How long a CONFIRM waits for a copy.
 constexpr Duration kConfirmTimeout = 2s;
-// A stamp far in the future would outrank the later writes of every other client.
-constexpr Duration kMaxStampAfterExpiry = 10s;
 constexpr size_t kFileIdPageSize = 4096;
-
-// Checks byte ranges against the stripe and the segments of a ticket.
-class RangeChecker {
- public:
-  RangeChecker(const pb::Ticket& ticket, uint32_t stripe, pb::Iomode iomode)
-      : striping_{ticket.stripe_unit(), ticket.stripe_count()},
-        segments_(SegmentSet::decode_segments(ticket.segments())),
-        stripe_(stripe),
-        iomode_(iomode),
-        covers_whole_file_(segments_.covers(kWholeFile, iomode)) {}
-
-  [[nodiscard]] Status check_range(uint64_t offset, uint64_t length) const {
-    if (!striping_.is_in_stripe(stripe_, offset, length)) {
-      return make_error(ErrorCode::kBadTicket,
-                        "{} bytes at offset {} are not in a unit of stripe {}", length, offset,
-                        stripe_);
-    }
-    if (!covers_whole_file_ && !segments_.covers({offset, offset + length}, iomode_)) {
-      return make_error(ErrorCode::kBadTicket, "the ticket lacks {} for {} bytes at offset {}",
-                        pb::Iomode_Name(iomode_), length, offset);
-    }
-    return {};
-  }
-
- private:
-  Striping striping_;
-  SegmentSet segments_;
-  uint32_t stripe_;
-  pb::Iomode iomode_;
-  bool covers_whole_file_;
-};
-
-// A lost write may span several stripes.
-Status check_lost_writes(const pb::Ticket& ticket, const pb::LostWrites& message) {
-  ASSIGN_OR_RETURN(const auto writes, decode_lost_writes(message));
-  LostWrite hull;
-  for (const LostWrite& write : writes) hull.include_write(write);
-  if (hull.stamp <= ticket.expiry() + kMaxStampAfterExpiry.count() &&
-      SegmentSet::decode_segments(ticket.segments()).covers(hull.range, pb::IOMODE_WRITE)) {
-    return {};
-  }
-  return make_error(ErrorCode::kBadTicket,
-                    "the ticket does not permit lost writes to bytes {} to {} with stamp {}",
-                    hull.range.offset, hull.range.end, hull.stamp);
-}
-
-Result<std::vector<Extent>> check_write(const pb::Ticket& ticket,
-                                        const rpc::Call<pb::Write>& call) {
-  const pb::Batch& batch = call.request.batch();
-  ASSIGN_OR_RETURN(std::vector<Extent> extents, decode_batch(batch, call.payload.size()));
-  if (!std::ranges::equal(call.payload_checksums, batch.chunk_checksums())) {
-    return make_error(ErrorCode::kCorrupt, "checksum mismatch in a batch of {} bytes",
-                      call.payload.size());
-  }
-  if (batch.layout_id() != ticket.layout_id()) {
-    return make_error(ErrorCode::kBadTicket, "a batch of layout {} has the ticket of layout {}",
-                      batch.layout_id(), ticket.layout_id());
-  }
-  if (batch.transaction() == 0) {
-    return make_error(ErrorCode::kInvalidArgument, "a batch has transaction 0; expected 1 or more");
-  }
-  if (batch.has_lost_writes()) RETURN_IF_ERROR(check_lost_writes(ticket, batch.lost_writes()));
-  const RangeChecker checker(ticket, call.request.stripe(), pb::IOMODE_WRITE);
-  for (const Extent& extent : extents) {
-    RETURN_IF_ERROR(checker.check_range(extent.offset, extent.length));
-    if (extent.stamp > ticket.expiry() + kMaxStampAfterExpiry.count()) {
-      return make_error(ErrorCode::kBadTicket, "stamp {} is after the ticket's expiry {}",
-                        extent.stamp, ticket.expiry());
-    }
-  }
-  return extents;
-}
 
 // Returns the number of requested bytes.
 Result<uint64_t> check_read(const pb::Ticket& ticket, const pb::Read::Request& request) {
@@ -108,10 +31,10 @@ Result<uint64_t> check_read(const pb::Ticket& ticket, const pb::Read::Request& r
                       "the ticket does not cover the file from map_offset {}",
                       request.map_offset());
   }
-  const RangeChecker checker(ticket, request.stripe(), pb::IOMODE_READ);
+  const RangeChecker checker(ticket, pb::IOMODE_READ);
   uint64_t byte_count = 0;
   for (size_t i = 0; i < range_count; ++i) {
-    RETURN_IF_ERROR(checker.check_range(request.offsets(i), request.lengths(i)));
+    RETURN_IF_ERROR(checker.check_range(request.stripe(), request.offsets(i), request.lengths(i)));
     byte_count += request.lengths(i);
   }
   if (byte_count > kMaxTransferSize) {
@@ -119,19 +42,6 @@ Result<uint64_t> check_read(const pb::Ticket& ticket, const pb::Read::Request& r
                       byte_count, kMaxTransferSize);
   }
   return byte_count;
-}
-
-// Applies the fences that truncate and abort records carry.
-Status check_record_fences(const pb::Ticket& ticket, const ReplicaStore& store) {
-  const RecordSummary& summary = store.get_state().get_summary();
-  if (ticket.epoch() < summary.min_epoch) {
-    return make_error(ErrorCode::kFenced, "ticket epoch {} precedes a truncate in epoch {}",
-                      ticket.epoch(), summary.min_epoch);
-  }
-  if (summary.get_finished_transaction(ticket.layout_id()) == RecordSummary::kAborted) {
-    return make_error(ErrorCode::kFenced, "layout {} was aborted", ticket.layout_id());
-  }
-  return {};
 }
 
 DiskReadPlan plan_read(const ExtentIndex& index, const pb::Read::Request& request) {
@@ -142,12 +52,9 @@ DiskReadPlan plan_read(const ExtentIndex& index, const pb::Read::Request& reques
   return plan;
 }
 
-// For the client this is a failure to reach `expected_name`, so it fetches the server map again.
 template <typename M>
-Task<Result<rpc::Response<M>>> refuse_misdirected_call(std::string expected_name,
-                                                       std::string own_name) {
-  co_return make_error(ErrorCode::kDisconnected, "the address of {} now belongs to {}",
-                       expected_name, own_name);
+Task<Result<rpc::Response<M>>> refuse_call(Error error) {
+  co_return tl::unexpected(std::move(error));
 }
 
 }  // namespace
@@ -168,9 +75,9 @@ template <typename M>
 void ClientService::add_ticket_handler(rpc::Dispatcher& dispatcher,
                                        Outcome<M> (ClientService::*function)(rpc::Call<M>)) {
   dispatcher.add_handler<M>(rpc::Role::kClient, [this, function](rpc::Call<M> call) {
-    if (const std::string& name = call.request.server_name();
-        !name.empty() && name != server_.options.name) {
-      return refuse_misdirected_call<M>(name, server_.options.name);
+    if (Status status = check_server_name(call.request.server_name(), server_.options.name);
+        !status) {
+      return refuse_call<M>(std::move(status.error()));
     }
     return finish_ticket_request<M>((this->*function)(std::move(call)));
   });
@@ -183,108 +90,13 @@ ClientService::ClientService(SharedContext& server, DiskRouter& router,
       expiry_verifier_(expiry_verifier),
       read_budget_(server.runtime),
       reply_scheduler_(server.runtime, nullptr) {
-  add_ticket_handler(dispatcher, &ClientService::handle_write);
   add_ticket_handler(dispatcher, &ClientService::handle_confirm);
   add_ticket_handler(dispatcher, &ClientService::handle_read);
-  dispatcher.add_handler(rpc::Role::kClient, this, &ClientService::handle_reserve);
-  dispatcher.add_handler(rpc::Role::kClient, this, &ClientService::handle_renew_ticket);
   dispatcher.add_handler(rpc::Role::kClient, this, &ClientService::handle_finish_read);
   dispatcher.add_handler(rpc::Role::kClient, this, &ClientService::handle_ping);
   dispatcher.add_handler(rpc::Role::kClient, this, &ClientService::handle_read_clocks);
   dispatcher.add_handler(rpc::Role::kOperator, this, &ClientService::handle_inspect_replica);
   dispatcher.add_handler(rpc::Role::kOperator, this, &ClientService::handle_list_stored_files);
-}
-
-TransferScheduler& ClientService::get_write_scheduler(const rpc::Channel& channel) {
-  return channel.get_peer().is_local ? server_.local_write_scheduler : server_.write_scheduler;
-}
-
-ClientService::Outcome<pb::Reserve> ClientService::handle_reserve(rpc::Call<pb::Reserve> call) {
-  const uint64_t byte_count = call.request.byte_count();
-  if (byte_count > kMaxTransferSize) {
-    co_return make_error(ErrorCode::kInvalidArgument, "RESERVE of {} bytes exceeds the limit of {}",
-                         byte_count, kMaxTransferSize);
-  }
-  if (byte_count > 0) {
-    CO_RETURN_IF_ERROR(
-        co_await get_write_scheduler(*call.channel).reserve_bytes(call.request, call.channel));
-  } else if (call.request.is_urgent()) {
-    get_write_scheduler(*call.channel).expedite_reservation(call.request.reservation_id());
-  } else {
-    get_write_scheduler(*call.channel).release_reservation(call.request.reservation_id());
-  }
-  co_return pb::Reserve::Reply();
-}
-
-ClientService::Outcome<pb::Write> ClientService::handle_write(rpc::Call<pb::Write> call) {
-  TransferScheduler& scheduler = get_write_scheduler(*call.channel);
-  const uint64_t reservation_id = call.request.reservation_id();
-  scheduler.record_arrival(reservation_id, call.payload.size(), call.payload_start_time);
-  if (reservation_id != 0) {
-    co_await write_coalescer_.hold_write(call.payload.size(), scheduler.get_last_grant_wait(),
-                                         scheduler.is_link_saturated());
-  }
-  CO_ASSIGN_OR_RETURN(pb::Ticket ticket, server_.admission.admit_write_ticket(
-                                             call.request.ticket(), call.request.stripe()));
-  const ReplicaKey key{ticket.file_id(), call.request.stripe()};
-  if (router_.needs_update(key, ticket.epoch())) {
-    co_await router_.wait_for_update(key, ticket.epoch());
-    // A fence may have arrived meanwhile.
-    CO_ASSIGN_OR_RETURN(ticket,
-                        server_.admission.admit_write_ticket(call.request.ticket(), key.stripe));
-  }
-  CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, check_write(ticket, call));
-  Future<ExpiryVerifier::TimeBound> time_bound = expiry_verifier_.request_time(ticket);
-  // A later incarnation may lack the disk.
-  const uint64_t incarnation = server_.admission.get_incarnation();
-  CO_ASSIGN_OR_RETURN(const RoutedReplica target, router_.find_or_add_replica(key));
-  CO_RETURN_IF_ERROR(target.disk->admit_write(key));
-  DiskContext& disk = target.disk->get_context();
-  const uint64_t byte_count = call.payload.size();
-  const auto& lengths = call.request.batch().lengths();
-  const uint64_t original_size = std::accumulate(lengths.begin(), lengths.end(), uint64_t{0});
-  DiskStore::RunningWrite write(*target.disk, key, ticket, *call.channel, byte_count);
-  const Status status =
-      co_await store_batch(disk, *target.replica, ticket, call, std::move(extents));
-  CO_ASSIGN_OR_RETURN(const Duration latency, write.finish_write());
-  CO_RETURN_IF_ERROR(postpone_full_disk(disk, status));
-  server_.metrics.written_bytes.Increment(byte_count);
-  server_.metrics.original_written_bytes.Increment(original_size);
-  server_.metrics.write_seconds.Observe(convert_to_seconds(latency));
-  // After a refusal, the batch is like one whose reply was lost: invisible without a commit.
-  CO_RETURN_IF_ERROR(co_await expiry_verifier_.verify_expiry(ticket, std::move(time_bound)));
-  pb::Write::Reply reply;
-  reply.set_incarnation(incarnation);
-  reply.set_unreserved_bytes(scheduler.get_unreserved_bytes());
-  co_return reply;
-}
-
-ClientService::Outcome<pb::RenewTicket> ClientService::handle_renew_ticket(
-    rpc::Call<pb::RenewTicket> call) {
-  CO_RETURN_IF_ERROR(
-      server_.admission.renew_ticket(call.request.old_ticket(), call.request.new_ticket()));
-  co_return pb::RenewTicket::Reply();
-}
-
-Task<Status> ClientService::store_batch(DiskContext& disk, Replica& replica,
-                                        const pb::Ticket& ticket, rpc::Call<pb::Write>& call,
-                                        std::vector<Extent> extents) {
-  pb::Batch& batch = *call.request.mutable_batch();
-  CO_RETURN_IF_ERROR(check_total_index_memory(disk, replica, true));
-  if (batch.has_blocks()) {
-    CO_RETURN_IF_ERROR(co_await verify_blocks(disk.storage, call.payload, batch.blocks()));
-  }
-  CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica.load_store());
-  if (!store->has_batch(get_batch_id(batch)) && !check_index_size(disk, *store)) {
-    // Overwritten extents count until the index is built.
-    std::ignore = co_await store->capture_image();
-    CO_RETURN_IF_ERROR(check_index_size(disk, *store));
-  }
-  CO_RETURN_IF_ERROR(check_record_fences(ticket, *store));
-  if (store->has_batch(get_batch_id(batch))) co_return Status();
-  CO_RETURN_IF_ERROR(disk.storage.check_space(call.payload.size()));
-  co_return co_await store->append_batch(std::move(batch), std::move(extents),
-                                         std::move(call.payload));
 }
 
 ClientService::Outcome<pb::Confirm> ClientService::handle_confirm(rpc::Call<pb::Confirm> call) {
@@ -317,7 +129,7 @@ ClientService::Outcome<pb::Confirm> ClientService::handle_confirm(rpc::Call<pb::
   }
   // The store may be unloaded during the next suspension.
   if (status) status = check_record_fences(ticket, *replica->get_store());
-  CO_RETURN_IF_ERROR(co_await expiry_verifier_.verify_expiry(ticket, std::move(time_bound)));
+  CO_RETURN_IF_ERROR(co_await expiry_verifier_.verify_expiry(ticket, co_await time_bound));
   // After a placement change, the peers that were asked prove nothing.
   CO_RETURN_IF_ERROR(server_.admission.check_ticket(ticket));
   CO_RETURN_IF_ERROR(status);
@@ -378,7 +190,7 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
                            request.accepts_blocks() ? OutputForm::kBlocks : OutputForm::kOriginal));
   const uint64_t payload_size = get_total_size(data.buffers);
   if (payload_size < byte_count) *reply.mutable_pieces() = std::move(data.pieces.value());
-  CO_RETURN_IF_ERROR(co_await expiry_verifier_.verify_expiry(ticket, std::move(time_bound)));
+  CO_RETURN_IF_ERROR(co_await expiry_verifier_.verify_expiry(ticket, co_await time_bound));
   CO_RETURN_IF_ERROR(server_.admission.check_ticket(ticket));
   server_.metrics.read_bytes.Increment(payload_size);
   server_.metrics.original_read_bytes.Increment(byte_count);
@@ -400,8 +212,7 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
 
 ClientService::Outcome<pb::FinishRead> ClientService::handle_finish_read(
     rpc::Call<pb::FinishRead> call) {
-  reply_scheduler_.record_arrival(call.request.transfer_id(), call.request.byte_count(),
-                                  server_.runtime.get_time());
+  reply_scheduler_.record_arrival(call.request.transfer_id(), server_.runtime.get_time());
   co_return pb::FinishRead::Reply();
 }
 

@@ -1,12 +1,11 @@
-// The methods of data.proto, and the operator methods that inspect stored replicas.
+// The methods of data.proto that WriteService does not serve, and the operator methods that inspect
+// stored replicas.
 #pragma once
 
 #include "data/service/disk_router.h"
 #include "data/service/expiry_verifier.h"
 #include "data/service/read_budget.h"
-#include "data/service/write_coalescer.h"
 #include "protocol/admin.pb.h"
-#include "protocol/ticket_renewal.pb.h"
 
 namespace leasefs::data {
 
@@ -26,9 +25,6 @@ class ClientService {
   template <typename M>
   Outcome<M> finish_ticket_request(Outcome<M> task);
 
-  Outcome<pb::Reserve> handle_reserve(rpc::Call<pb::Reserve> call);
-  Outcome<pb::Write> handle_write(rpc::Call<pb::Write> call);
-  Outcome<pb::RenewTicket> handle_renew_ticket(rpc::Call<pb::RenewTicket> call);
   Outcome<pb::Confirm> handle_confirm(rpc::Call<pb::Confirm> call);
   Outcome<pb::Read> handle_read(rpc::Call<pb::Read> call);
   Outcome<pb::FinishRead> handle_finish_read(rpc::Call<pb::FinishRead> call);
@@ -37,16 +33,11 @@ class ClientService {
   Outcome<pb::InspectReplica> handle_inspect_replica(rpc::Call<pb::InspectReplica> call);
   Outcome<pb::ListStoredFiles> handle_list_stored_files(rpc::Call<pb::ListStoredFiles> call);
 
-  TransferScheduler& get_write_scheduler(const rpc::Channel& channel);
-  static Task<Status> store_batch(DiskContext& disk, Replica& replica, const pb::Ticket& ticket,
-                                  rpc::Call<pb::Write>& call, std::vector<Extent> extents);
-
   SharedContext& server_;
   DiskRouter& router_;
   ExpiryVerifier& expiry_verifier_;
   ReadBudget read_budget_;
   TransferScheduler reply_scheduler_;
-  WriteCoalescer write_coalescer_{server_.runtime};
 };
 
 }  // namespace leasefs::data

@@ -6,10 +6,12 @@
 namespace leasefs::data {
 
 DiskStore::RunningWrite::RunningWrite(DiskStore& disk, ReplicaKey key, const pb::Ticket& ticket,
-                                      rpc::Channel& channel, uint64_t byte_count)
+                                      rpc::Channel& channel, uint64_t byte_count,
+                                      AbandonCallback on_abandon)
     : disk_(disk),
       key_(key),
       byte_count_(byte_count),
+      on_abandon_(std::move(on_abandon)),
       start_time_(disk.context_.runtime.get_time()),
       guard_(std::in_place, disk.context_.shared.admission, ticket),
       position_(disk.running_writes_.insert(disk.running_writes_.end(), this)) {
@@ -23,8 +25,8 @@ void DiskStore::RunningWrite::release_counts() {
   disk_.context_.write_load.cancel_write(byte_count_);
 }
 
-Result<Duration> DiskStore::RunningWrite::finish_write() {
-  if (!guard_) return make_error(ErrorCode::kNotReady, "disk {} had stalled", disk_.path_);
+bool DiskStore::RunningWrite::finish_write() {
+  if (!guard_) return false;
   guard_.reset();
   disk_.running_writes_.erase(position_);
   SharedContext& shared = disk_.context_.shared;
@@ -32,7 +34,7 @@ Result<Duration> DiskStore::RunningWrite::finish_write() {
   shared.write_load.finish_write(byte_count_, latency);
   shared.write_scheduler.record_completion();
   shared.local_write_scheduler.record_completion();
-  return latency;
+  return true;
 }
 
 DiskStore::DiskStore(SharedContext& shared, std::string path, std::shared_ptr<Disk> disk)
@@ -69,8 +71,10 @@ void DiskStore::set_stalled(bool is_stalled) {
     return;
   }
   while (!running_writes_.empty()) {
-    record_refused_write(running_writes_.front()->key_);
-    running_writes_.front()->release_counts();
+    RunningWrite& write = *running_writes_.front();
+    record_refused_write(write.key_);
+    write.release_counts();
+    write.on_abandon_(check_responsive());
   }
   context_.shared.write_scheduler.record_completion();
   context_.shared.local_write_scheduler.record_completion();

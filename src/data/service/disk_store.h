@@ -13,17 +13,19 @@ namespace leasefs::data {
 // A task that uses the store's replicas must hold a DiskPointer, unless the store owns the task.
 class DiskStore {
  public:
-  // Counts a WRITE for the fences and for the backlog. A stall of the disk abandons the write, so
-  // that it delays neither a fence nor the writes to other disks.
+  // Counts a part of a WRITE for the fences and for the backlog. A stall of the disk abandons the
+  // write, so that it delays neither a fence nor the writes to other disks.
   class [[nodiscard]] RunningWrite {
    public:
+    using AbandonCallback = absl::AnyInvocable<void(Status)>;
+
     RunningWrite(DiskStore& disk, ReplicaKey key, const pb::Ticket& ticket, rpc::Channel& channel,
-                 uint64_t byte_count);
+                 uint64_t byte_count, AbandonCallback on_abandon);
     RunningWrite(const RunningWrite&) = delete;
     ~RunningWrite() { release_counts(); }
 
-    // Returns the latency. Fails with kNotReady if the write was abandoned.
-    Result<Duration> finish_write();
+    // Returns false if the write was abandoned.
+    bool finish_write();
 
    private:
     friend class DiskStore;
@@ -32,6 +34,7 @@ class DiskStore {
     DiskStore& disk_;
     ReplicaKey key_;
     uint64_t byte_count_;
+    AbandonCallback on_abandon_;
     LocalTime start_time_;
     std::optional<Admission::WriteGuard> guard_;  // Unset once released.
     std::list<RunningWrite*>::iterator position_;

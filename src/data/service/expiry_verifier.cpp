@@ -111,8 +111,8 @@ Task<> ExpiryVerifier::run_query(uint64_t term) {
   if (!queue.promises.empty()) schedule_query(term);
 }
 
-Task<Status> ExpiryVerifier::verify_expiry(const pb::Ticket& ticket, Future<TimeBound> future) {
-  CO_ASSIGN_OR_RETURN(const ClusterTime time, co_await future);
+Task<Status> ExpiryVerifier::verify_expiry(const pb::Ticket& ticket, TimeBound time_bound) {
+  CO_ASSIGN_OR_RETURN(const ClusterTime time, std::move(time_bound));
   if (time < ticket.expiry()) co_return Status();
   // A peer that is cut off from the metadata server can be ahead of it. A deposed metadata server's
   // clock may have stopped, so the second probe confirms the term. The first one fails sooner.

@@ -25,7 +25,7 @@ class ExpiryVerifier {
   // Call it after a request's `ticket` has been admitted, and pass the result to verify_expiry().
   Future<TimeBound> request_time(const pb::Ticket& ticket);
   // Fails with kFenced or kNotReady unless `ticket` was unexpired at the time of request_time().
-  Task<Status> verify_expiry(const pb::Ticket& ticket, Future<TimeBound> future);
+  Task<Status> verify_expiry(const pb::Ticket& ticket, TimeBound time_bound);
 
  private:
   struct Peer {

@@ -66,20 +66,16 @@ void TransferScheduler::release_reservation(uint64_t id) {
   issue_grants();
 }
 
-void TransferScheduler::record_arrival(uint64_t id, uint64_t payload_size,
-                                       LocalTime first_byte_time) {
+void TransferScheduler::record_arrival(uint64_t id, LocalTime first_byte_time) {
   const auto position = reservations_.find(id);
   if (position == reservations_.end() || position->second.state == State::kWaiting) return;
-  Reservation& reservation = position->second;
+  const Reservation& reservation = position->second;
   last_grant_wait_ = reservation.grant_time - reservation.request_time;
-  if (reservation.arrived_bytes == 0) {
-    reservation.first_byte_delay = std::max<Duration>(first_byte_time - reservation.grant_time, 0s);
-  }
-  reservation.arrived_bytes += get_write_cost(payload_size);
-  if (reservation.arrived_bytes < reservation.byte_count) return;
+  const Duration first_byte_delay =
+      std::max<Duration>(first_byte_time - reservation.grant_time, 0s);
   window_.add_sample({.byte_count = reservation.byte_count,
-                      .first_byte_time = reservation.grant_time + reservation.first_byte_delay,
-                      .first_byte_delay = reservation.first_byte_delay,
+                      .first_byte_time = reservation.grant_time + first_byte_delay,
+                      .first_byte_delay = first_byte_delay,
                       .last_byte_delay = runtime_.get_time() - reservation.grant_time,
                       .is_window_limited = window_limited_time_ >= reservation.grant_time,
                       .has_small_reads = runtime_.get_time() < small_reads_until_});

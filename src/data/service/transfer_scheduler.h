@@ -34,7 +34,7 @@ class TransferScheduler {
   // These three have no effect for an unknown `id`.
   void expedite_reservation(uint64_t id);
   void release_reservation(uint64_t id);
-  void record_arrival(uint64_t id, uint64_t payload_size, LocalTime first_byte_time);
+  void record_arrival(uint64_t id, LocalTime first_byte_time);
   // Call it after WriteLoad::finish_write().
   void record_completion();
   // Returns true if a small reply may be sent without a reservation. Such replies use at most about
@@ -63,12 +63,10 @@ class TransferScheduler {
     Promise<Status> promise;
     std::weak_ptr<rpc::Channel> channel;
     uint64_t byte_count = 0;
-    uint64_t arrived_bytes = 0;
     State state = State::kWaiting;
     Queue::iterator queue_position;  // While waiting.
     LocalTime request_time;
     LocalTime grant_time;
-    Duration first_byte_delay{};
     Timer timer;
   };
 

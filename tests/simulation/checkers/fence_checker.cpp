@@ -5,6 +5,7 @@
 #include "common/checksum.h"
 #include "protocol/layout.pb.h"
 #include "protocol/placement.h"
+#include "protocol/write_request.h"
 
 namespace leasefs::simulation {
 namespace {
@@ -28,12 +29,11 @@ std::vector<Extent> decode_extents(const pb::Batch& batch) {
 ReplayedWrite make_replayed_write(const std::string& ticket, const pb::Ticket& fields,
                                   uint64_t offset) {
   ReplayedWrite write{.payload = {Buffer::copy_from("x")}};
-  write.request.set_ticket(ticket);
-  write.request.set_stripe(
-      Striping{fields.stripe_unit(), fields.stripe_count()}.get_stripe(offset));
-  *write.request.mutable_batch() =
+  add_write_part(
+      write.request, ticket,
+      Striping{fields.stripe_unit(), fields.stripe_count()}.get_stripe(offset),
       encode_batch({fields.layout_id(), kFirstReplayTransaction + offset, 0},
-                   std::array{Extent{offset, 1, 1}}, compute_chunk_checksums(write.payload));
+                   std::array{Extent{offset, 1, 1}}, compute_chunk_checksums(write.payload)));
   return write;
 }
 
@@ -68,12 +68,12 @@ FenceChecker::FenceChecker(Node& node, rpc::Network& network, FrameMonitor& moni
   monitor.observe_requests<pb::LayoutCommit>([this](const auto& request, auto&) {
     if (request.close()) layouts_[request.layout_id()].is_closing = true;
   });
-  monitor.observe_requests<pb::Write>([this](const auto& request, auto&) {
-    if (request.batch().transaction() < kFirstReplayTransaction) check_new_batch(request);
+  monitor.observe_sent_parts([this](const ObservedPart& part, const Buffer&) {
+    if (part.batch.transaction() < kFirstReplayTransaction) check_new_batch(part);
   });
-  monitor.observe_replies<pb::Write>([this](auto& call, const auto& request, const auto&, auto&) {
-    for (const Extent& extent : decode_extents(request.batch())) {
-      check_admission(call, request.ticket(), get_range(extent), pb::IOMODE_WRITE);
+  monitor.observe_acknowledged_parts([this](const ObservedCall& call, const ObservedPart& part) {
+    for (const Extent& extent : decode_extents(part.batch)) {
+      check_admission(call, part.ticket, get_range(extent), pb::IOMODE_WRITE);
     }
   });
   monitor.observe_replies<pb::Read>([this](auto& call, const auto& request, const auto&, auto&) {
@@ -185,7 +185,7 @@ void FenceChecker::replay_ticket(const IssuedTicket& ticket, uint64_t offset, pb
   const auto [write, payload] = make_replayed_write(ticket.bytes, ticket.fields, offset);
   pb::Read::Request read;
   read.set_ticket(ticket.bytes);
-  read.set_stripe(write.stripe());
+  read.set_stripe(write.parts(0).stripe());
   read.add_offsets(offset);
   read.add_lengths(1);
   for (const std::string& address : options_.data_server_addresses) {
@@ -228,10 +228,10 @@ void FenceChecker::check_admission(const ObservedCall& call, const std::string& 
 }
 
 // A client commits before it returns a range, so every new batch lies in the server's latest state.
-void FenceChecker::check_new_batch(const pb::Write::Request& request) {
-  const BatchId id = get_batch_id(request.batch());
-  if (!sent_batches_.emplace(id, request.stripe()).second) return;
-  for (const Extent& extent : decode_extents(request.batch())) {
+void FenceChecker::check_new_batch(const ObservedPart& part) {
+  const BatchId id = get_batch_id(part.batch);
+  if (!sent_batches_.emplace(id, part.stripe).second) return;
+  for (const Extent& extent : decode_extents(part.batch)) {
     if (layouts_[id.layout_id].segments.covers(get_range(extent), pb::IOMODE_WRITE)) continue;
     report_.add_violation("stale grant: layout {} wrote {} bytes at {}, a range it had returned",
                           id.layout_id, extent.length, extent.offset);

@@ -72,7 +72,7 @@ class FenceChecker {
   rpc::Channel& get_channel(const std::string& address);
   void check_admission(const ObservedCall& call, const std::string& ticket, ByteRange range,
                        pb::Iomode iomode);
-  void check_new_batch(const pb::Write::Request& request);
+  void check_new_batch(const ObservedPart& part);
 
   Node& node_;
   Simulator& simulator_;

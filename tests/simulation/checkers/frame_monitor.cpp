@@ -38,7 +38,7 @@ std::string format_body(const Descriptor* method, const rpc::Frame& frame) {
   const std::unique_ptr<google::protobuf::Message> message(
       factory->GetPrototype(method->FindNestedTypeByName(kind))->New());
   message->ParseFromString(frame.body);
-  static const std::regex ticket_pattern(R"(ticket: "(\\.|[^"\\])*" )");
+  static const std::regex ticket_pattern(R"(tickets?: "(\\.|[^"\\])*" )");
   return fmt::format("{} {}", kind,
                      std::regex_replace(message->ShortDebugString(), ticket_pattern, ""));
 }
@@ -65,6 +65,11 @@ void observe_layout_replies(FrameMonitor& monitor,
   (monitor.observe_replies<Methods>(forward_layouts), ...);
 }
 
+ObservedPart get_write_part(const pb::Write::Request& request, int index) {
+  const pb::Write::Part& part = request.parts(index);
+  return {request.tickets(static_cast<int>(part.ticket_index())), part.stripe(), part.batch()};
+}
+
 }  // namespace
 
 FrameMonitor::FrameMonitor(Simulator& simulator, SimulatedNetwork& network)
@@ -80,6 +85,29 @@ FrameMonitor::FrameMonitor(Simulator& simulator, SimulatedNetwork& network)
 void FrameMonitor::observe_layouts(std::function<void(const pb::Layout&)> observer) {
   observe_layout_replies<pb::Connect, pb::Renew, pb::Open, pb::LayoutGet, pb::LayoutCommit,
                          pb::LayoutReturn, pb::SyncRead, pb::StatPath>(*this, observer);
+}
+
+void FrameMonitor::observe_sent_parts(
+    std::function<void(const ObservedPart&, const Buffer& payload)> observer) {
+  add_observer(pb::Write::ID, rpc::FrameKind::kRequest,
+               [observer = std::move(observer)](const auto& call, const auto& frame) {
+                 const auto request = parse_message<pb::Write::Request>(call.body);
+                 const BufferList payloads = split_payload(frame);
+                 for (int index = 0; index < request.parts_size(); ++index)
+                   observer(get_write_part(request, index), payloads.at(index));
+               });
+}
+
+void FrameMonitor::observe_acknowledged_parts(
+    std::function<void(const ObservedCall&, const ObservedPart&)> observer) {
+  observe_replies<pb::Write>(
+      [observer = std::move(observer)](auto& call, const auto& request, const auto& reply, auto&) {
+        for (int index = 0; index < request.parts_size(); ++index) {
+          if (std::ranges::count(reply.failures(), index, &pb::Write::Failure::part_index) == 0) {
+            observer(call, get_write_part(request, index));
+          }
+        }
+      });
 }
 
 const ObservedCall& FrameMonitor::get_call(const FrameEvent& event) const {

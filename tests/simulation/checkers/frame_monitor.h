@@ -2,6 +2,7 @@
 // LEASEFS_SIMULATION_LOG=trace prints every call except the periodic ones.
 #pragma once
 
+#include "protocol/data.pb.h"
 #include "protocol/types.pb.h"
 #include "simulation/network.h"
 
@@ -15,6 +16,13 @@ struct ObservedCall {
   SimulatedTime send_time{};
   std::optional<SimulatedTime> receive_time;  // Of the first copy.
   uint32_t receive_count = 0;
+};
+
+// One part of a WRITE.
+struct ObservedPart {
+  const std::string& ticket;
+  uint32_t stripe;
+  const pb::Batch& batch;
 };
 
 template <typename Message>
@@ -54,6 +62,9 @@ class FrameMonitor {
                static_cast<ErrorCode>(parse_message<pb::ErrorReply>(frame.body).code()));
     });
   }
+  void observe_sent_parts(std::function<void(const ObservedPart&, const Buffer& payload)> observer);
+  void observe_acknowledged_parts(
+      std::function<void(const ObservedCall&, const ObservedPart&)> observer);
   // Invokes `observer` for each layout state in any reply of a metadata server.
   void observe_layouts(std::function<void(const pb::Layout&)> observer);
 

@@ -18,11 +18,11 @@ ReplicaChecker::ReplicaChecker(FrameMonitor& monitor, Report& report, TicketKey 
 }
 
 void ReplicaChecker::observe_data_calls(FrameMonitor& monitor) {
-  monitor.observe_requests<pb::Write>(std::bind_front(&ReplicaChecker::record_batch, this));
+  monitor.observe_sent_parts(std::bind_front(&ReplicaChecker::record_batch, this));
   monitor.observe_replies<pb::Read>(std::bind_front(&ReplicaChecker::check_read, this));
-  monitor.observe_replies<pb::Write>([this](auto& call, const auto& request, const auto&, auto&) {
-    Stripe& stripe = files_[get_file_id(request.ticket())].stripes[request.stripe()];
-    stripe.batches[get_batch_id(request.batch())].acknowledging_servers.insert(call.callee);
+  monitor.observe_acknowledged_parts([this](const ObservedCall& call, const ObservedPart& part) {
+    Stripe& stripe = files_[get_file_id(part.ticket)].stripes[part.stripe];
+    stripe.batches[get_batch_id(part.batch)].acknowledging_servers.insert(call.callee);
   });
   monitor.observe_replies<pb::Confirm>([this](auto& call, const auto& request, const auto&, auto&) {
     const pb::Ticket ticket = verify_ticket(request.ticket(), ticket_key_).value();
@@ -71,11 +71,11 @@ FileId ReplicaChecker::get_file_id(const std::string& ticket) const {
   return verify_ticket(ticket, ticket_key_).value().file_id();
 }
 
-void ReplicaChecker::record_batch(const pb::Write::Request& request, const BufferList& payload) {
-  const BatchId id = get_batch_id(request.batch());
-  Batch& batch = files_[get_file_id(request.ticket())].stripes[request.stripe()].batches[id];
-  if (request.batch().has_blocks()) report_.increment_counter("compressed batches sent");
-  EncodedBatch original{request.batch(), payload};
+void ReplicaChecker::record_batch(const ObservedPart& part, const Buffer& payload) {
+  const BatchId id = get_batch_id(part.batch);
+  Batch& batch = files_[get_file_id(part.ticket)].stripes[part.stripe].batches[id];
+  if (part.batch.has_blocks()) report_.increment_counter("compressed batches sent");
+  EncodedBatch original{part.batch, {payload}};
   LEASEFS_CHECK(decompress_encoded_batch(original));
   std::string bytes(make_contiguous(original.payload).get_view());
   std::vector<Extent> extents = decode_batch(original.descriptor, bytes.size()).value();

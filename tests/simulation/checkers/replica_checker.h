@@ -55,7 +55,7 @@ class ReplicaChecker {
   void observe_data_calls(FrameMonitor& monitor);
   void observe_metadata_calls(FrameMonitor& monitor);
   [[nodiscard]] FileId get_file_id(const std::string& ticket) const;
-  void record_batch(const pb::Write::Request& request, const BufferList& payload);
+  void record_batch(const ObservedPart& part, const Buffer& payload);
   void record_update(FileId file_id, const pb::ReplicaUpdate& update);
   void record_commit_request(const pb::LayoutCommit::Request& request);
   void record_applied_commit(const pb::LayoutCommit::Request& request);

@@ -31,24 +31,38 @@ Result<pb::Ticket> ScriptedDataServer::check_ticket(const std::string& bytes) co
   return ticket;
 }
 
-Result<rpc::Response<pb::Write>> ScriptedDataServer::serve_write(rpc::Call<pb::Write>& call) {
-  ASSIGN_OR_RETURN(const pb::Ticket ticket, check_ticket(call.request.ticket()));
-  const pb::Batch& batch = call.request.batch();
-  ASSIGN_OR_RETURN(auto extents, decode_batch(batch, call.payload.size()));
+Status ScriptedDataServer::store_part(const std::string& ticket_bytes, const pb::Write::Part& part,
+                                      const Buffer& payload) {
+  ASSIGN_OR_RETURN(const pb::Ticket ticket, check_ticket(ticket_bytes));
+  const pb::Batch& batch = part.batch();
+  ASSIGN_OR_RETURN(auto extents, decode_batch(batch, payload.size()));
   const std::vector<uint32_t> checksums(batch.chunk_checksums().begin(),
                                         batch.chunk_checksums().end());
-  EXPECT_TRUE(verify_chunk_checksums(call.payload.get_view(), checksums));
+  EXPECT_TRUE(verify_chunk_checksums(payload.get_view(), checksums));
   const SegmentSet segments = SegmentSet::decode_segments(ticket.segments());
   for (const Extent& extent : extents) {
-    EXPECT_TRUE(file_.placement.get_striping().is_in_stripe(call.request.stripe(), extent.offset,
-                                                            extent.length));
+    EXPECT_TRUE(
+        file_.placement.get_striping().is_in_stripe(part.stripe(), extent.offset, extent.length));
     EXPECT_TRUE(segments.covers({extent.offset, extent.offset + extent.length}, pb::IOMODE_WRITE));
   }
-  EncodedBatch original{batch, {call.payload}};
+  EncodedBatch original{batch, {payload}};
   RETURN_IF_ERROR(decompress_encoded_batch(original));
-  batches[{call.request.stripe(), get_batch_id(batch)}] = {
+  batches[{part.stripe(), get_batch_id(batch)}] = {
       std::move(extents), std::string(original.payload.front().get_view())};
+  return {};
+}
+
+Result<rpc::Response<pb::Write>> ScriptedDataServer::serve_write(rpc::Call<pb::Write>& call) {
   pb::Write::Reply reply;
+  for (int index = 0; index < call.request.parts_size(); ++index) {
+    const pb::Write::Part& part = call.request.parts(index);
+    const Status status = store_part(call.request.tickets(static_cast<int>(part.ticket_index())),
+                                     part, call.payload.at(index));
+    if (status) continue;
+    pb::Write::Failure& failure = *reply.add_failures();
+    failure.set_part_index(index);
+    *failure.mutable_error() = rpc::encode_error_reply(status.error());
+  }
   reply.set_incarnation(incarnation);
   reply.set_unreserved_bytes(unreserved_bytes);
   return reply;

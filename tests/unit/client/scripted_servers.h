@@ -96,6 +96,8 @@ class ScriptedDataServer : public ScriptedServer {
  private:
   [[nodiscard]] Result<pb::Ticket> check_ticket(const std::string& bytes) const;
   [[nodiscard]] std::string read_range(uint32_t stripe, ByteRange range) const;
+  Status store_part(const std::string& ticket_bytes, const pb::Write::Part& part,
+                    const Buffer& payload);
   Result<rpc::Response<pb::Write>> serve_write(rpc::Call<pb::Write>& call);
   Result<rpc::Response<pb::Confirm>> serve_confirm(rpc::Call<pb::Confirm>& call);
   Result<rpc::Response<pb::Read>> serve_read(rpc::Call<pb::Read>& call);

@@ -34,12 +34,16 @@ class DataServerTest : public ServerFixture {
 
 TEST_F(DataServerTest, RefusesRequestsThatNameAnotherServer) {
   const auto send_request = [&]<typename M>(M, auto request, size_t host, BufferList payload = {}) {
-    request.set_ticket(sign_ticket(make_ticket(1), kTicketKey));
+    const std::string ticket = sign_ticket(make_ticket(1), kTicketKey);
+    if constexpr (std::is_same_v<M, pb::Write>) {
+      add_write_part(request, ticket, 0, batch_.message);
+    } else {
+      request.set_ticket(ticket);
+    }
     request.set_server_name(get_name(host));
     return simulator_.run_task(start_call<M>(0, request, std::move(payload)));
   };
-  pb::Write::Request write;
-  *write.mutable_batch() = batch_.message;
+  const pb::Write::Request write;
   pb::Confirm::Request confirm;
   confirm.set_transaction(1);
   constexpr ErrorCode kExpectedCode = ErrorCode::kDisconnected;

@@ -78,9 +78,9 @@ pb::Ticket ServerFixture::make_ticket(LayoutId layout_id) {
 Future<Result<rpc::Response<pb::Write>>> ServerFixture::start_write(
     size_t host, const TestBatch& batch, std::optional<pb::Ticket> ticket) {
   pb::Write::Request request;
-  request.set_ticket(
-      sign_ticket(ticket.value_or(make_ticket(batch.message.layout_id())), kTicketKey));
-  *request.mutable_batch() = batch.message;
+  add_write_part(request,
+                 sign_ticket(ticket.value_or(make_ticket(batch.message.layout_id())), kTicketKey),
+                 0, batch.message);
   return start_call<pb::Write>(host, request, {batch.payload});
 }
 
@@ -110,7 +110,6 @@ Result<std::string> ServerFixture::read_bytes(size_t host, uint64_t offset, uint
   if (response.reply.transfer_id() != 0) {
     pb::FinishRead::Request receipt;
     receipt.set_transfer_id(response.reply.transfer_id());
-    receipt.set_byte_count(length);
     std::ignore = simulator_.run_task(start_call<pb::FinishRead>(host, receipt));
   }
   EXPECT_TRUE(std::ranges::equal(response.reply.chunk_checksums(),

@@ -5,6 +5,7 @@
 
 #include "data/data_server.h"
 #include "protocol/admin.pb.h"
+#include "protocol/write_request.h"
 #include "simulation/disk_provider.h"
 #include "simulation/network.h"
 #include "unit/data/fake_metadata_server.h"
@@ -51,13 +52,14 @@ class ServerFixture : public testing::Test {
   pb::Ticket make_ticket(LayoutId layout_id = 1);
   template <typename M>
   Future<Result<rpc::Response<M>>> start_call(size_t host, const typename M::Request& request,
-                                              BufferList payload = {}) {
+                                              BufferList payload = {},
+                                              std::vector<uint32_t> part_sizes = {}) {
     rpc::ChannelPointer& channel = channels_[host];
     if (!channel || !channel->is_open()) {
       channel =
           rpc::Channel::create(client_node_, client_network_.connect(get_name(host)), nullptr);
     }
-    return channel->call<M>(request, 60s, std::move(payload));
+    return channel->call<M>(request, 60s, std::move(payload), std::move(part_sizes));
   }
   Future<Result<rpc::Response<pb::Write>>> start_write(size_t host, const TestBatch& batch,
                                                        std::optional<pb::Ticket> ticket = {});

@@ -36,11 +36,11 @@ class TcpNetworkTest : public testing::Test {
   void TearDown() override { runtime.stop(); }
 
   Task<Result<Response<pb::Write>>> echo_payload(Call<pb::Write> call) {
-    held_bytes += call.payload.size();
+    held_bytes += get_total_size(call.payload);
     max_held_bytes = std::max(max_held_bytes, held_bytes);
     co_await sleep_for(runtime, 1ms);
-    held_bytes -= call.payload.size();
-    co_return Response<pb::Write>({}, {call.payload});
+    held_bytes -= get_total_size(call.payload);
+    co_return Response<pb::Write>({}, call.payload);
   }
 
   Task<Result<Response<pb::Ping>>> count_ping(Call<pb::Ping> /*call*/) {

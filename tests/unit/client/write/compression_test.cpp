@@ -25,8 +25,10 @@ class ClientCompressionTest : public ClientTest {
     std::pair<double, double> counts;
     for (const ScriptedDataServer& server : data_servers) {
       for (const pb::Write::Request& request : server.get_requests<pb::Write>()) {
-        ++counts.first;
-        if (request.batch().has_blocks()) ++counts.second;
+        for (const pb::Write::Part& part : request.parts()) {
+          ++counts.first;
+          if (part.batch().has_blocks()) ++counts.second;
+        }
       }
     }
     return counts;

@@ -37,9 +37,11 @@ class ReservationTest : public ServerFixture {
   std::vector<Grant> grants_;
 };
 
-TEST_F(ReservationTest, LastWriteOfAReservationAdmitsTheNext) {
-  send_payload(1, kMiB / 2);
+TEST_F(ReservationTest, WriteOfAReservationAdmitsTheNext) {
+  send_payload(100, kMiB);
   EXPECT_EQ(count_replies(5ms), kInitialGrantCount);
+  send_payload(1, kMiB / 2);
+  EXPECT_EQ(count_replies(5ms), kInitialGrantCount + 1);
   send_payload(1, kMiB / 2);
   EXPECT_EQ(count_replies(5ms), kInitialGrantCount + 1);
 }
@@ -89,7 +91,6 @@ TEST_F(ReplyFlowTest, LargeRepliesWaitForTheReceiptOfEarlierOnesAndSmallOnesDoNo
   pb::FinishRead::Request receipt;
   receipt.set_transfer_id(
       std::ranges::find_if(reads, is_ready)->await_resume()->reply.transfer_id());
-  receipt.set_byte_count(kMiB);
   std::ignore = start_call<pb::FinishRead>(0, receipt);
   simulator_.run_for(10ms);
   EXPECT_EQ(std::ranges::count_if(reads, is_ready), 3);

@@ -163,6 +163,28 @@ TEST_F(SeveralDisksTest, StalledDiskDelaysNeitherOtherWritesNorFences) {
   EXPECT_FALSE(get_state(0).report->has_failed());
 }
 
+TEST_F(SeveralDisksTest, StalledDiskFailsOnlyItsOwnPartsOfAWrite) {
+  const size_t index = find_disks_with_log().at(0);
+  pb::Ticket ticket = make_ticket();
+  pb::Write::Request request;
+  add_write_part(request, sign_ticket(ticket, kTicketKey), 0, batch_.message);
+  FileId other_file_id = 99;
+  do {
+    get_value(write_to_file(++other_file_id));
+  } while (disks_.get_disk(index).has_file(ReplicaKey{other_file_id, 0}.get_log_name()));
+  ticket.set_file_id(other_file_id);
+  const TestBatch other_batch({1, 1000, 0}, 0, "other", 1);
+  add_write_part(request, sign_ticket(ticket, kTicketKey), 0, other_batch.message);
+  disks_.get_disk(index).set_hanging(true);
+  const auto response = get_value(simulator_.run_task(
+      start_call<pb::Write>(0, request, {batch_.payload, other_batch.payload},
+                            {static_cast<uint32_t>(batch_.payload.size()),
+                             static_cast<uint32_t>(other_batch.payload.size())})));
+  ASSERT_EQ(response.reply.failures_size(), 1);
+  EXPECT_EQ(response.reply.failures(0).part_index(), 0);
+  EXPECT_EQ(rpc::decode_error_reply(response.reply.failures(0).error()).code, ErrorCode::kNotReady);
+}
+
 TEST_F(SeveralDisksTest, IdleDiskThatHangsFailsAfterTimeout) {
   const size_t index = find_disks_with_log().at(0);
   disks_.get_disk(index).set_hanging(true);

@@ -45,7 +45,7 @@ class TransferSchedulerTest : public testing::TestWithParam<Path> {
       max_queue_delay = std::max(max_queue_delay, first_byte_time - node.get_time());
       link_free_time = first_byte_time + transmission_time;
       co_await sleep_for(node, link_free_time - node.get_time());
-      scheduler.record_arrival(id, path.batch_size, first_byte_time);
+      scheduler.record_arrival(id, first_byte_time);
       load.start_write(*channel, path.batch_size);
       load.finish_write(path.batch_size, 0s);
       scheduler.record_completion();

@@ -1,0 +1,198 @@
+#include "client/links/write_queue.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "common/yield.h"
+#include "rpc/channel.h"
+
+namespace leasefs::client {
+namespace {
+
+// From this cost on, a WRITE gains little from further parts, and waits for none.
+constexpr uint64_t kLargeWriteCost = 256 * kKiB;
+constexpr uint64_t kMaxCombinedCost = kMiB;
+// The server does not count the parts that join after the RESERVE. Its window follows the measured
+// delay, so it adapts to them, and this limit bounds the delay until it has.
+constexpr uint64_t kMaxCostPerReservedByte = 5;
+// With this many running WRITEs, a client waits for throughput and not for the latency of one.
+constexpr double kMinBulkConcurrency = 32;
+// Bounds the delay behind a WRITE to a slow disk.
+constexpr Duration kMaxReplyWait = 100ms;
+
+}  // namespace
+
+// Its parts own it, so it is abandoned with the last of them.
+struct WriteQueue::PendingWrite {
+  struct Slot {
+    const WritePart* part;  // Null once cancelled.
+    Promise<Result<uint64_t>> outcome;
+  };
+
+  explicit PendingWrite(WriteQueue& owner)
+      : queue(owner),
+        unsent_position(owner.unsent_writes_.insert(owner.unsent_writes_.end(), this)) {}
+  PendingWrite(const PendingWrite&) = delete;
+  ~PendingWrite() {
+    if (unsent_position && reservation_id != 0) {
+      queue.scope_.spawn(queue.update_reservation(reservation_id, /*is_urgent=*/false));
+    }
+    mark_sent();
+  }
+
+  [[nodiscard]] bool has_room(uint64_t part_cost) const {
+    return cost + part_cost <= max_cost && slots.size() < rpc::kMaxPayloadPartCount;
+  }
+  void mark_sent() {
+    max_cost = 0;
+    if (unsent_position) queue.unsent_writes_.erase(*std::exchange(unsent_position, std::nullopt));
+  }
+
+  WriteQueue& queue;
+  std::optional<std::list<PendingWrite*>::iterator> unsent_position;
+  std::vector<Slot> slots;
+  absl::InlinedVector<size_t, 4> sent_slot_indexes;  // By part index.
+  uint64_t cost = 0;
+  uint64_t max_cost = 0;  // 0 if no further part may join.
+  uint64_t reservation_id = 0;
+  bool is_urgent = false;
+  TaskScope scope;
+};
+
+Task<Result<uint64_t>> WriteQueue::write_part(WritePart part) {
+  const uint64_t cost = get_write_cost(get_total_size(*part.payload));
+  const std::shared_ptr<PendingWrite> write = select_write(cost);
+  const size_t slot_index = write->slots.size();
+  write->slots.push_back({&part, Promise<Result<uint64_t>>(runtime_)});
+  write->cost += cost;
+  const absl::Cleanup on_exit = [&] {
+    write->slots[slot_index].part = nullptr;
+    write->cost -= cost;
+  };
+  if (part.is_urgent) expedite_write(*write);
+  if (write->cost >= kLargeWriteCost) changed_.notify_all();
+  if (slot_index == 0) write->scope.spawn(run_write(*write));
+  co_return co_await write->slots[slot_index].outcome.get_future();
+}
+
+std::shared_ptr<WriteQueue::PendingWrite> WriteQueue::select_write(uint64_t cost) {
+  // On a congested path, a larger WRITE might outlast its ticket.
+  if (cost >= kLargeWriteCost || throttle_.is_limiting())
+    return std::make_shared<PendingWrite>(*this);
+  std::shared_ptr<PendingWrite> write = open_write_.lock();
+  if (write && write->has_room(cost)) return write;
+  if (write) write->max_cost = 0;
+  open_write_ = write = std::make_shared<PendingWrite>(*this);
+  write->max_cost = kMaxCombinedCost;
+  changed_.notify_all();
+  return write;
+}
+
+void WriteQueue::expedite_writes() {
+  for (PendingWrite* write : unsent_writes_) expedite_write(*write);
+}
+
+void WriteQueue::expedite_write(PendingWrite& write) {
+  if (std::exchange(write.is_urgent, true)) return;
+  if (write.reservation_id != 0)
+    scope_.spawn(update_reservation(write.reservation_id, /*is_urgent=*/true));
+  changed_.notify_all();
+}
+
+Task<> WriteQueue::run_write(PendingWrite& write) {
+  if (write.max_cost > 0) co_await wait_for_previous_write(write);
+  const Semaphore::Permit throttle_permit = co_await throttle_.acquire_permit();
+  Semaphore::Permit unreserved_permit;
+  Status status;
+  if (UnreservedAllowance& allowance =
+          allowance_.has_room(write.cost) ? allowance_ : pool_allowance_;
+      allowance.has_room(write.cost)) {
+    unreserved_permit = co_await allowance.acquire_permit(write.cost);
+  } else {
+    status = co_await reserve_bytes(write);
+  }
+  // After a failure, the server has dropped the reservation.
+  write.mark_sent();
+  Result<pb::Write::Reply> reply =
+      status ? co_await send_write(write) : tl::unexpected(status.error());
+  if (reply) {
+    for (const pb::Write::Failure& failure : reply->failures()) {
+      write.slots[write.sent_slot_indexes[failure.part_index()]].outcome.set_value(
+          tl::unexpected(rpc::decode_error_reply(failure.error())));
+    }
+  }
+  // A Promise keeps its first value.
+  const Result<uint64_t> outcome = reply.map(&pb::Write::Reply::incarnation);
+  for (const PendingWrite::Slot& slot : write.slots) slot.outcome.set_value(outcome);
+}
+
+Task<> WriteQueue::wait_for_previous_write(PendingWrite& write) {
+  // The other batches of a commit join first.
+  co_await yield_to_ready_tasks(runtime_);
+  const LocalTime deadline = runtime_.get_time() + kMaxReplyWait;
+  while (write.max_cost > 0 && write.cost < kLargeWriteCost && !write.is_urgent) {
+    if (ungranted_small_write_count_ > 0) {
+      co_await changed_.wait();
+    } else if (unanswered_write_count_ > 0 && throttle_.get_concurrency() >= kMinBulkConcurrency &&
+               runtime_.get_time() < deadline) {
+      co_await changed_.wait(deadline - runtime_.get_time());
+    } else {
+      break;
+    }
+  }
+}
+
+Task<Status> WriteQueue::reserve_bytes(PendingWrite& write) {
+  const size_t small_count = write.cost < kLargeWriteCost ? 1 : 0;
+  ungranted_small_write_count_ += small_count;
+  const absl::Cleanup on_exit = [&] {
+    ungranted_small_write_count_ -= small_count;
+    changed_.notify_all();
+  };
+  write.max_cost = std::min(write.max_cost, small_count * kMaxCostPerReservedByte * write.cost);
+  write.reservation_id = runtime_.generate_random() | 1;
+  pb::Reserve::Request request;
+  request.set_reservation_id(write.reservation_id);
+  request.set_byte_count(write.cost);
+  request.set_is_urgent(write.is_urgent);
+  co_return co_await transport_.send_reserve(std::move(request));
+}
+
+Task<Result<pb::Write::Reply>> WriteQueue::send_write(PendingWrite& write) {
+  OutgoingWrite outgoing;
+  outgoing.request.set_reservation_id(write.reservation_id);
+  auto& tickets = *outgoing.request.mutable_tickets();
+  for (size_t index = 0; index < write.slots.size(); ++index) {
+    const WritePart* part = write.slots[index].part;
+    if (part == nullptr) continue;
+    write.sent_slot_indexes.push_back(index);
+    const std::string& ticket = part->take_ticket();
+    pb::Write::Part& message = *outgoing.request.add_parts();
+    message.set_ticket_index(std::find(tickets.begin(), tickets.end(), ticket) - tickets.begin());
+    if (std::cmp_equal(message.ticket_index(), tickets.size())) *tickets.Add() = ticket;
+    message.set_stripe(part->stripe);
+    *message.mutable_batch() = *part->batch;
+    outgoing.payload.insert(outgoing.payload.end(), part->payload->begin(), part->payload->end());
+    outgoing.part_sizes.push_back(get_total_size(*part->payload));
+    outgoing.ticket_lifetime = std::min(outgoing.ticket_lifetime, part->ticket_lifetime);
+  }
+  ++unanswered_write_count_;
+  const absl::Cleanup on_exit = [this] {
+    if (--unanswered_write_count_ == 0) changed_.notify_all();
+  };
+  Result<pb::Write::Reply> reply = co_await transport_.send_write(std::move(outgoing));
+  if (reply) {
+    allowance_.set_limit(reply->unreserved_bytes());
+    pool_allowance_.set_limit(reply->unreserved_bytes() > 0 ? kSharedUnreservedBytes : 0);
+  }
+  co_return reply;
+}
+
+Task<> WriteQueue::update_reservation(uint64_t id, bool is_urgent) {
+  pb::Reserve::Request request;
+  request.set_reservation_id(id);
+  request.set_is_urgent(is_urgent);
+  // After a failure, the server has dropped the reservation with the channel.
+  std::ignore = co_await transport_.send_reserve(std::move(request));
+}
+
+}  // namespace leasefs::client

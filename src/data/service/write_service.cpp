@@ -1,0 +1,260 @@
+#include "data/service/write_service.h"
+
+#include "data/index/index_limits.h"
+#include "data/replica/reclaimer.h"
+#include "data/service/request_checks.h"
+
+namespace leasefs::data {
+namespace {
+
+Task<Status> store_batch(DiskContext& disk, Replica& replica, const pb::Ticket& ticket,
+                         DecodedWrite::Part& part) {
+  CO_RETURN_IF_ERROR(check_total_index_memory(disk, replica, true));
+  if (part.batch.has_blocks()) {
+    CO_RETURN_IF_ERROR(co_await verify_blocks(disk.storage, part.payload, part.batch.blocks()));
+  }
+  CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica.load_store());
+  const BatchId id = get_batch_id(part.batch);
+  if (!check_index_size(disk, *store) && !store->has_batch(id)) {
+    // Overwritten extents count until the index is built.
+    std::ignore = co_await store->capture_image();
+    CO_RETURN_IF_ERROR(check_index_size(disk, *store));
+  }
+  CO_RETURN_IF_ERROR(check_record_fences(ticket, *store));
+  if (store->has_batch(id)) co_return Status();
+  CO_RETURN_IF_ERROR(disk.storage.check_space(part.payload.size()));
+  co_return co_await store->append_batch(std::move(part.batch), std::move(part.extents),
+                                         std::move(part.payload));
+}
+
+}  // namespace
+
+// A part's task outlives the reply if its disk has stalled.
+struct WriteService::PartTracker {
+  void finish_part(size_t part_index, Status status) {
+    write->parts[part_index].status = std::move(status);
+    release_count();
+  }
+  void release_count() {
+    if (--running_count == 0) finished.set_value(true);
+  }
+
+  std::shared_ptr<DecodedWrite> write;
+  Promise<bool> finished;
+  size_t running_count = 1;  // Includes the task that starts the parts.
+  uint64_t stored_bytes = 0;
+  uint64_t original_bytes = 0;
+};
+
+WriteService::WriteService(SharedContext& server, DiskRouter& router,
+                           ExpiryVerifier& expiry_verifier, rpc::Dispatcher& dispatcher)
+    : server_(server), router_(router), expiry_verifier_(expiry_verifier) {
+  dispatcher.add_handler(rpc::Role::kClient, this, &WriteService::handle_reserve);
+  dispatcher.add_handler(rpc::Role::kClient, this, &WriteService::handle_write);
+  dispatcher.add_handler(rpc::Role::kClient, this, &WriteService::handle_renew_ticket);
+  server.network.set_request_decoder(
+      pb::Write::ID, [key = server.options.ticket_key](rpc::Frame& frame) -> std::shared_ptr<void> {
+        pb::Write::Request request;
+        if (!request.ParseFromString(frame.body)) return nullptr;
+        return decode_write(std::move(request), std::exchange(frame.payload, {}),
+                            std::exchange(frame.payload_checksums, {}), key);
+      });
+}
+
+TransferScheduler& WriteService::get_write_scheduler(const rpc::Channel& channel) {
+  return channel.get_peer().is_local ? server_.local_write_scheduler : server_.write_scheduler;
+}
+
+WriteService::Outcome<pb::Reserve> WriteService::handle_reserve(rpc::Call<pb::Reserve> call) {
+  const uint64_t byte_count = call.request.byte_count();
+  if (byte_count > kMaxTransferSize) {
+    co_return make_error(ErrorCode::kInvalidArgument, "RESERVE of {} bytes exceeds the limit of {}",
+                         byte_count, kMaxTransferSize);
+  }
+  if (byte_count > 0) {
+    CO_RETURN_IF_ERROR(
+        co_await get_write_scheduler(*call.channel).reserve_bytes(call.request, call.channel));
+  } else if (call.request.is_urgent()) {
+    get_write_scheduler(*call.channel).expedite_reservation(call.request.reservation_id());
+  } else {
+    get_write_scheduler(*call.channel).release_reservation(call.request.reservation_id());
+  }
+  co_return pb::Reserve::Reply();
+}
+
+WriteService::Outcome<pb::RenewTicket> WriteService::handle_renew_ticket(
+    rpc::Call<pb::RenewTicket> call) {
+  CO_RETURN_IF_ERROR(
+      server_.admission.renew_ticket(call.request.old_ticket(), call.request.new_ticket()));
+  co_return pb::RenewTicket::Reply();
+}
+
+WriteService::Outcome<pb::Write> WriteService::handle_write(rpc::Call<pb::Write> call) {
+  const auto write = call.decoded_request
+                         ? std::static_pointer_cast<DecodedWrite>(call.decoded_request)
+                         : decode_write(std::move(call.request), std::move(call.payload),
+                                        call.payload_checksums, server_.options.ticket_key);
+  CO_RETURN_IF_ERROR(check_server_name(write->request.server_name(), server_.options.name));
+  TransferScheduler& scheduler = get_write_scheduler(*call.channel);
+  if (const uint64_t reservation_id = write->request.reservation_id(); reservation_id != 0) {
+    scheduler.record_arrival(reservation_id, call.payload_start_time);
+    co_await write_coalescer_.hold_write(write->payload_size, scheduler.get_last_grant_wait(),
+                                         scheduler.is_link_saturated());
+  }
+  CO_RETURN_IF_ERROR(write->status);
+  admit_tickets(*write);
+  if (std::vector<Task<Status>> waits = list_update_waits(*write); !waits.empty()) {
+    std::ignore = co_await wait_for_all(server_.runtime, std::move(waits));
+    // A fence may have arrived meanwhile.
+    admit_tickets(*write);
+  }
+  TimeBounds time_bounds = request_times(*write);
+  pb::Write::Reply reply;
+  // A later incarnation may lack a disk.
+  reply.set_incarnation(server_.admission.get_incarnation());
+  co_await store_parts(write, *call.channel);
+  // After a refusal, a batch is like one whose reply was lost: invisible without a commit.
+  co_await verify_expiries(*write, std::move(time_bounds));
+  CO_RETURN_IF_ERROR(list_failures(*write, reply));
+  reply.set_unreserved_bytes(scheduler.get_unreserved_bytes());
+  co_return reply;
+}
+
+void WriteService::admit_tickets(DecodedWrite& write) {
+  for (size_t index = 0; index < write.tickets.size(); ++index) {
+    Result<pb::Ticket>& ticket = write.tickets[index];
+    if (!ticket) continue;
+    Status status = server_.admission.admit_verified_ticket(*ticket);
+    if (has_error(status, ErrorCode::kFenced)) {
+      // Every fence that covers the old ticket also covers its renewal.
+      if (const pb::Ticket* renewal =
+              server_.admission.find_renewal(write.request.tickets(static_cast<int>(index)))) {
+        replace_ticket(write, index, *renewal);
+        status = server_.admission.admit_verified_ticket(*ticket);
+      }
+    }
+    if (!status) ticket = tl::unexpected(std::move(status.error()));
+  }
+  for (DecodedWrite::Part& part : write.parts) {
+    if (const auto& ticket = write.tickets[part.ticket_index]; !ticket)
+      part.status = tl::unexpected(ticket.error());
+  }
+}
+
+std::vector<Task<Status>> WriteService::list_update_waits(const DecodedWrite& write) {
+  std::vector<Task<Status>> waits;
+  for (const DecodedWrite::Part& part : write.parts) {
+    if (!part.status) continue;
+    const pb::Ticket& ticket = *write.tickets[part.ticket_index];
+    const ReplicaKey key{ticket.file_id(), part.stripe};
+    if (router_.needs_update(key, ticket.epoch()))
+      waits.push_back(wait_for_update(key, ticket.epoch()));
+  }
+  return waits;
+}
+
+Task<Status> WriteService::wait_for_update(ReplicaKey key, uint64_t epoch) {
+  co_await router_.wait_for_update(key, epoch);
+  co_return Status();
+}
+
+WriteService::TimeBounds WriteService::request_times(const DecodedWrite& write) {
+  TimeBounds time_bounds;
+  for (const Result<pb::Ticket>& ticket : write.tickets) {
+    if (ticket && !time_bounds.contains(ticket->term())) {
+      time_bounds.emplace(ticket->term(), expiry_verifier_.request_time(*ticket));
+    }
+  }
+  return time_bounds;
+}
+
+// Every part counts as running before the first suspension, so no fence comes between the admission
+// and that.
+Task<> WriteService::store_parts(std::shared_ptr<DecodedWrite> write, rpc::Channel& channel) {
+  const LocalTime start_time = server_.runtime.get_time();
+  const auto tracker = std::make_shared<PartTracker>(write, Promise<bool>(server_.runtime));
+  for (size_t index = 0; index < write->parts.size(); ++index) {
+    DecodedWrite::Part& part = write->parts[index];
+    if (!part.status) continue;
+    const ReplicaKey key{write->tickets[part.ticket_index]->file_id(), part.stripe};
+    Result<RoutedReplica> target = router_.find_or_add_replica(key);
+    part.status = target ? target->disk->admit_write(key) : tl::unexpected(target.error());
+    if (!part.status) continue;
+    ++tracker->running_count;
+    scope_.spawn(store_part(tracker, index, std::move(*target), channel));
+  }
+  if (write->parts.size() > 1) server_.runtime.reach_fault_point("write_parts_started");
+  tracker->release_count();
+  co_await tracker->finished.get_future();
+  if (tracker->stored_bytes == 0) co_return;
+  server_.metrics.written_bytes.Increment(tracker->stored_bytes);
+  server_.metrics.original_written_bytes.Increment(tracker->original_bytes);
+  server_.metrics.write_seconds.Observe(
+      convert_to_seconds(server_.runtime.get_time() - start_time));
+}
+
+Task<> WriteService::store_part(std::shared_ptr<PartTracker> tracker, size_t part_index,
+                                RoutedReplica target, rpc::Channel& channel) {
+  DecodedWrite::Part& part = tracker->write->parts[part_index];
+  const pb::Ticket& ticket = *tracker->write->tickets[part.ticket_index];
+  const uint64_t byte_count = part.payload.size();
+  uint64_t original_size = 0;
+  for (const Extent& extent : part.extents) original_size += extent.length;
+  DiskContext& disk = target.disk->get_context();
+  DiskStore::RunningWrite write(*target.disk, target.replica->get_key(), ticket, channel,
+                                byte_count, [&tracker = *tracker, part_index](Status status) {
+                                  tracker.finish_part(part_index, std::move(status));
+                                });
+  Status status = co_await store_batch(disk, *target.replica, ticket, part);
+  if (!write.finish_write()) co_return;
+  if (status) {
+    tracker->stored_bytes += byte_count;
+    tracker->original_bytes += original_size;
+  }
+  tracker->finish_part(part_index, postpone_full_disk(disk, std::move(status)));
+}
+
+Task<> WriteService::verify_expiries(DecodedWrite& write, TimeBounds time_bounds) {
+  std::vector<Task<Status>> checks;
+  if (std::ranges::none_of(write.parts, [](const auto& part) { return part.status.has_value(); }))
+    co_return;
+  for (auto& [term, future] : time_bounds) {
+    const ExpiryVerifier::TimeBound time_bound = co_await future;
+    for (size_t index = 0; index < write.tickets.size(); ++index) {
+      const Result<pb::Ticket>& ticket = write.tickets[index];
+      if (ticket && ticket->term() == term && (!time_bound || *time_bound >= ticket->expiry())) {
+        checks.push_back(verify_expiry(write, index, time_bound));
+      }
+    }
+  }
+  if (!checks.empty()) std::ignore = co_await wait_for_all(server_.runtime, std::move(checks));
+}
+
+Task<Status> WriteService::verify_expiry(DecodedWrite& write, size_t ticket_index,
+                                         ExpiryVerifier::TimeBound time_bound) {
+  const Status status =
+      co_await expiry_verifier_.verify_expiry(*write.tickets[ticket_index], std::move(time_bound));
+  for (DecodedWrite::Part& part : write.parts) {
+    if (part.ticket_index == ticket_index && part.status) part.status = status;
+  }
+  co_return status;
+}
+
+// Fails if all parts have the same error.
+Status WriteService::list_failures(const DecodedWrite& write, pb::Write::Reply& reply) {
+  const Status& first_status = write.parts.front().status;
+  bool has_one_error = !first_status;
+  for (size_t index = 0; index < write.parts.size(); ++index) {
+    const Status& status = write.parts[index].status;
+    has_one_error = has_one_error && has_error(status, first_status.error().code) &&
+                    status.error().message == first_status.error().message;
+    if (status) continue;
+    if (has_error(status, ErrorCode::kFenced)) server_.metrics.fenced_requests.Increment();
+    pb::Write::Failure& failure = *reply.add_failures();
+    failure.set_part_index(index);
+    *failure.mutable_error() = rpc::encode_error_reply(status.error());
+  }
+  return has_one_error ? first_status : Status();
+}
+
+}  // namespace leasefs::data
