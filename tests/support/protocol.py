@@ -91,7 +91,7 @@ class Protocol:
         batch = self._client.run_command(
             "describe_batch", data, layout_id=int(fields["layout_id"]), transaction=transaction,
             sequence=0, offset=stripe * fields["stripe_unit"], stamp=int(fields["expiry"]) - 1)
-        request = {"ticket": encode_bytes(ticket), "stripe": stripe, "batch": batch}
+        request = {"tickets": [encode_bytes(ticket)], "parts": [{"stripe": stripe, "batch": batch}]}
         return self.call_server(address, "Write", request, data, timeout)["incarnation"]
 
     def replay_ticket(self, ticket, placement, timeout=60):
