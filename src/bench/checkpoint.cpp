@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <future>
 
+#include "bench/call_times.h"
 #include "bench/checkpoint_files.h"
 #include "bench/timeline.h"
 
@@ -160,7 +161,10 @@ Json summarize_repeat(const RunRecord& record, size_t index, const CheckpointOpt
                {"close_s", write.get_samples(kCloseSample).get_max()},
                {"publish_s", publish.seconds},
                {"write_cpu_s", write.get_samples(kCpuSecondsSample).get_sum()},
-               {"read_cpu_s", verify.get_samples(kCpuSecondsSample).get_sum()}};
+               {"read_cpu_s", verify.get_samples(kCpuSecondsSample).get_sum()},
+               {"start_unix_s", create.end_unix_seconds - create.seconds},
+               {"calls", summarize_calls(write)},
+               {"machine_times", summarize_machines(write, create.seconds)}};
   if (options.report_series) summary["write_series_mib_s"] = write.get_mib_per_second_series();
   if (options.report_timeline) {
     summary["timeline"] = summarize_timeline(record, index + 1, write, create.seconds);

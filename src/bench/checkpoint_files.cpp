@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "admin/stored_size.h"
+#include "bench/call_times.h"
 
 namespace leasefs::bench {
 namespace {
@@ -37,7 +38,8 @@ CheckpointFiles::CheckpointFiles(const Job& job, uint32_t writer_count,
     : options_(options),
       directory_(job.get_directory()),
       seed_(job.get_seed()),
-      writer_count_(writer_count) {
+      writer_count_(writer_count),
+      first_local_rank_(job.get_first_local_rank()) {
   const uint64_t read_size =
       options.read_pattern == PatternKind::kStrided
           ? options.record_size
@@ -77,7 +79,9 @@ Status CheckpointFiles::write_bodies(const View& view, const OwnedHandles& owned
   for (uint32_t index = 0; index < files_.size(); ++index) {
     if (owned_handles.contains(index)) continue;
     const std::string path = get_path(view.generation, index) + kTemporarySuffix;
+    const Stopwatch call_time;
     ASSIGN_OR_RETURN(handles[index], rank.get_client().open_file(path, OpenMode::kWrite));
+    rank.record_sample(kOpenCallSample, call_time.get_seconds());
   }
   rank.record_sample(kOpenSample, step_time.take_seconds());
 
@@ -89,11 +93,16 @@ Status CheckpointFiles::write_bodies(const View& view, const OwnedHandles& owned
   }
   rank.record_sample(kWriteSample, step_time.take_seconds());
 
-  for (const auto& [index, handle] : handles) RETURN_IF_ERROR(handle->close());
+  for (const auto& [index, handle] : handles) {
+    const Stopwatch call_time;
+    RETURN_IF_ERROR(handle->close());
+    rank.record_sample(kCloseCallSample, call_time.get_seconds());
+  }
   for (const auto& [index, handle] : owned_handles) RETURN_IF_ERROR(handle->sync());
   rank.record_sample(kCloseSample, step_time.take_seconds());
   rank.record_sample(kClientSample, total_time.get_seconds());
   rank.record_sample(kBytesSample, total_byte_count);
+  rank.record_sample(kMachineSample, first_local_rank_);
   return {};
 }
 
@@ -180,6 +189,7 @@ Result<uint64_t> CheckpointFiles::write_body(const View& view, uint32_t file_ind
                                              FileHandle& handle) const {
   uint64_t total_byte_count = 0;
   std::vector<client::WritePiece> pieces;
+  CallSampler sampler(seed_ + view.rank.get_index() * files_.size() + file_index);
   const auto write_call = [&](std::span<const ByteRange> ranges) -> Status {
     uint64_t byte_count = 0;
     pieces.clear();
@@ -187,13 +197,16 @@ Result<uint64_t> CheckpointFiles::write_body(const View& view, uint32_t file_ind
       pieces.push_back({range.offset, view.content->get_bytes(file_index, range)});
       byte_count += range.end - range.offset;
     }
-    RETURN_IF_ERROR(handle.write(pieces));
+    RETURN_IF_ERROR(sampler.run_call([&] { return handle.write(pieces); }));
     view.rank.add_progress(byte_count);
     total_byte_count += byte_count;
     return {};
   };
   RETURN_IF_ERROR(visit_calls(*files_[file_index].write_pattern, view.rank.get_index(),
                               options_.records_per_call, write_call));
+  for (const double seconds : sampler.get_durations()) {
+    view.rank.record_sample(kWriteCallSample, seconds);
+  }
   return total_byte_count;
 }
 

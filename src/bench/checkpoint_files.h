@@ -12,6 +12,11 @@ inline constexpr const char* kWriteSample = "write_s";
 inline constexpr const char* kCloseSample = "close_s";
 inline constexpr const char* kClientSample = "client_s";
 inline constexpr const char* kBytesSample = "bytes";
+inline constexpr const char* kMachineSample = "machine";  // The first rank of its machine.
+// The durations of single calls; for writes, of a random sample of them.
+inline constexpr const char* kOpenCallSample = "open_call_s";
+inline constexpr const char* kWriteCallSample = "write_call_s";
+inline constexpr const char* kCloseCallSample = "close_call_s";
 inline constexpr const char* kAnalysisReadSample = "analysis_read_s";
 
 // Each file has a header, which its owner (a writer) writes twice, and a body that all writers
@@ -66,6 +71,7 @@ class CheckpointFiles {
   std::string directory_;
   uint64_t seed_;
   uint32_t writer_count_;
+  uint32_t first_local_rank_;
   std::vector<File> files_;
 };
 

@@ -186,6 +186,8 @@ Status Job::run_barriers() {
     if (coordinator_) RETURN_IF_ERROR(wait_for_coordinator(&phase.measurements));
     const auto end_time = Clock::now();
     phase.seconds = convert_to_seconds(end_time - std::exchange(start_time, end_time));
+    phase.end_unix_seconds =
+        convert_to_seconds(std::chrono::system_clock::now().time_since_epoch());
     for (const Child& child : children_) {
       RETURN_IF_ERROR(admin::add_error_subject(child.name, child.socket.send(wire::Release())));
     }

@@ -36,6 +36,7 @@ class Job {
   ~Job();
 
   [[nodiscard]] uint64_t get_seed() const { return seed_; }
+  [[nodiscard]] uint32_t get_first_local_rank() const { return options_.local_ranks->offset; }
   [[nodiscard]] std::string get_directory() const;
   [[nodiscard]] uint32_t get_clients_per_process() const;
 

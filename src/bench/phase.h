@@ -42,6 +42,7 @@ struct Phase {
   // On the coordinator's monotonic clock, from the release of the barrier that starts the phase to
   // the last arrival at the next one.
   double seconds = 0;
+  double end_unix_seconds = 0;  // Relates the phase to measurements of other programs.
   wire::Arrival measurements;
 
   [[nodiscard]] Distribution get_samples(std::string_view sample_name) const;
