@@ -1,11 +1,13 @@
 #include "bench/access_pattern.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <numeric>
 #include <random>
 
 #include "bench/file_content.h"
+#include "common/checksum.h"
 
 namespace leasefs::bench {
 namespace {
@@ -159,6 +161,42 @@ class GridPattern final : public AccessPattern {
   std::vector<uint64_t> y_boundaries_;
 };
 
+// The cells of an unstructured mesh. Each run of `rank_count` pieces has one of every rank, in an
+// order of its own, so a rank finds its pieces without visiting the others.
+class MeshPattern final : public AccessPattern {
+ public:
+  explicit MeshPattern(const PatternOptions& options)
+      : options_(options), mean_size_(get_record_size(options, GridPattern::kDefaultRowSize)) {}
+
+  Status visit_ranges(uint32_t rank, RangeVisitor visit) const override {
+    const uint64_t count = options_.rank_count;
+    for (uint64_t first = 0; get_piece_offset(first) < options_.extent.end; first += count) {
+      uint64_t factor = draw_number(first, 1) % count;
+      while (std::gcd(factor, count) != 1) ++factor;
+      const uint64_t index = first + (factor * rank + draw_number(first, 2) % count) % count;
+      const ByteRange piece{get_piece_offset(index), get_piece_offset(index + 1)};
+      RETURN_IF_ERROR(visit_parts(piece.intersect(options_.extent), kMaxLength, visit));
+    }
+    return {};
+  }
+
+ private:
+  // Equal on all machines.
+  [[nodiscard]] uint64_t draw_number(uint64_t index, uint64_t purpose) const {
+    const std::array words{options_.seed, index, purpose};
+    const uint64_t checksum =
+        compute_crc32c({reinterpret_cast<const char*>(words.data()), sizeof(words)});
+    return checksum * checksum >> 16;  // A checksum by itself is linear in `index`.
+  }
+  [[nodiscard]] uint64_t get_piece_offset(uint64_t index) const {
+    return options_.extent.offset + index * mean_size_ +
+           (index == 0 ? 0 : draw_number(index, 0) % mean_size_);
+  }
+
+  PatternOptions options_;
+  uint64_t mean_size_;
+};
+
 }  // namespace
 
 std::unique_ptr<AccessPattern> create_access_pattern(const PatternOptions& options) {
@@ -169,6 +207,8 @@ std::unique_ptr<AccessPattern> create_access_pattern(const PatternOptions& optio
       return std::make_unique<StridedPattern>(options);
     case PatternKind::kGrid:
       return std::make_unique<GridPattern>(options);
+    case PatternKind::kMesh:
+      return std::make_unique<MeshPattern>(options);
     case PatternKind::kContiguous:
       return std::make_unique<ContiguousPattern>(options);
   }

@@ -13,6 +13,7 @@ enum class PatternKind {
   kSegmented,   // One uneven segment per rank, in calls of 1 to 16 MiB.
   kStrided,     // Interleaved records.
   kGrid,        // Tiles of a 3D array whose rows end in unwritten padding.
+  kMesh,        // Pieces of random lengths, which the ranks own in no regular order.
   kContiguous,  // One equal segment per rank, in calls of `record_size`.
 };
 

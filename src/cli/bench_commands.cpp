@@ -169,12 +169,12 @@ void add_checkpoint_command(CLI::App& group) {
   command.add_option("--data-file", options.data_file_path,
                      "Write repetitions of this file instead of incompressible bytes");
   add_count_option(command, "--files", options.file_count, "Shared files");
-  add_pattern_option(command, "--pattern", options.pattern, {"segmented", "strided", "grid"},
-                     "Decomposition of the writers");
+  add_pattern_option(command, "--pattern", options.pattern,
+                     {"segmented", "strided", "grid", "mesh"}, "Decomposition of the writers");
   add_pattern_option(command, "--read-pattern", options.read_pattern, {"contiguous", "strided"},
                      "Decomposition of the verifying clients");
   add_size_option(command, "--record-size", options.record_size,
-                  "Default: 1 to 16 MiB (segmented), 47008 (strided) or 3992 (grid)");
+                  "Default: 1 to 16 MiB (segmented), 47008 (strided) or 3992 (grid, mesh)");
   add_count_option(command, "--records-per-call", options.records_per_call, "For vectored calls");
   command.add_option("--skew", options.skew, "Zipf exponent of the ranks' shares")
       ->check(CLI::Range(0.0, 10.0));

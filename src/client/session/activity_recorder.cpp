@@ -6,12 +6,17 @@
 namespace leasefs::client {
 
 ActivityRecorder::Timer::~Timer() {
-  auto& entries = recorder_.entries_;
-  const bool is_over_limit = entries.size() >= kMaxActivityEntryCount && !entries.contains(label_);
-  pb::CallTotals& totals = (is_over_limit ? entries[{}] : entries[label_])[kind_];
-  const uint64_t duration_ns = (recorder_.runtime_.get_time() - start_time_).count();
-  totals.set_call_count(totals.call_count() + 1);
-  totals.set_byte_count(totals.byte_count() + byte_count_);
+  recorder_.record_calls(label_, kind_, 1, byte_count_,
+                         recorder_.runtime_.get_time() - start_time_);
+}
+
+void ActivityRecorder::record_calls(const ActivityLabel& label, pb::CallKind kind,
+                                    uint64_t call_count, uint64_t byte_count, Duration duration) {
+  const bool is_over_limit = entries_.size() >= kMaxActivityEntryCount && !entries_.contains(label);
+  pb::CallTotals& totals = (is_over_limit ? entries_[{}] : entries_[label])[kind];
+  const uint64_t duration_ns = duration.count();
+  totals.set_call_count(totals.call_count() + call_count);
+  totals.set_byte_count(totals.byte_count() + byte_count);
   totals.set_duration_ns(totals.duration_ns() + duration_ns);
   totals.set_max_duration_ns(std::max(totals.max_duration_ns(), duration_ns));
 }

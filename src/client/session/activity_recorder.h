@@ -49,6 +49,9 @@ class ActivityRecorder {
   [[nodiscard]] const ActivityLabel& get_default_label() const { return default_label_; }
   // Also removes the job from `context`, because the server has no use for it there.
   ActivityLabel take_label(pb::RequestContext& context) const;
+  // `duration` is that of the longest call, and the others count as instantaneous.
+  void record_calls(const ActivityLabel& label, pb::CallKind kind, uint64_t call_count,
+                    uint64_t byte_count, Duration duration);
   // Returns the calls since the previous report, or nothing if there was none.
   std::optional<pb::ActivityReport> take_report();
 

@@ -50,6 +50,13 @@ std::optional<Stamp> LayoutState::take_leased_stamps(size_t count, StampLeaseBou
   return Stamp{version_.term, *first};
 }
 
+std::optional<ClockMapping> LayoutState::map_local_time() {
+  if (!may_stamp_) return std::nullopt;
+  auto mapping = lease_->get_clock().map_local_time(version_.term, ticket_expiry_);
+  if (mapping) mapping->leased_floor = std::max(mapping->leased_floor, leased_stamp_floor_);
+  return mapping;
+}
+
 void LayoutState::record_stamp(ClusterTime stamp, bool binds_leased_stamps) {
   stamp_floor_ = std::max(stamp_floor_, stamp);
   if (binds_leased_stamps) leased_stamp_floor_ = std::max(leased_stamp_floor_, stamp);
@@ -58,12 +65,14 @@ void LayoutState::record_stamp(ClusterTime stamp, bool binds_leased_stamps) {
 void LayoutState::adopt_stamp_margin(const pb::StampMargin& margin) {
   const LayoutVersion version{margin.term(), margin.version()};
   if (version <= stamp_margin_version_) return;
+  revoke_authorization();
   stamp_margin_version_ = version;
   stamp_margin_ = Duration(margin.margin_ns());
 }
 
 void LayoutState::end(Error cause) {
   if (!status_) return;
+  revoke_authorization();
   status_ = tl::unexpected(std::move(cause));
   changed_.notify_all();
   if (on_change_) on_change_();
@@ -78,6 +87,7 @@ bool LayoutState::needs_view(const pb::Layout& state, const SegmentSet& segments
 }
 
 bool LayoutState::merge_state(pb::Layout& state) {
+  revoke_authorization();
   if (state.has_view()) view_.merge_view(*state.mutable_view());
   lease_->get_clock().raise_stamp_floor(state.time());
   record_stamp(state.time(), /*binds_leased_stamps=*/true);
@@ -147,7 +157,13 @@ Task<> LayoutState::return_view_lease() {
   while (view_hold_count_ > 0) co_await changed_.wait();
 }
 
+void LayoutState::begin_release(const LayoutRelease& release) {
+  revoke_authorization();
+  releases_.push_back(release);
+}
+
 void LayoutState::drop_rights(const LayoutRelease& release) {
+  revoke_authorization();
   segments_.lower_iomode(release.range, release.retained_iomode);
   is_only_writer_ = is_only_writer_ && !release.includes_only_writer;
 }

@@ -70,6 +70,14 @@ class LayoutState {
   // As StampClock::take_leased_stamps(). The stamps exceed those of the layout's calls that have
   // returned, and equal none of a running call.
   std::optional<Stamp> take_leased_stamps(size_t count, StampLeaseBounds bounds);
+  // As StampClock::map_local_time(), with the layout's own floors.
+  std::optional<ClockMapping> map_local_time();
+  // `callback` takes back what an authorization has lent to write calls; see Stager. It is invoked
+  // before each change of the rights, the ticket or the margin, and by revoke_authorization().
+  void set_revocation_callback(Callback callback) { on_revocation_ = std::move(callback); }
+  void revoke_authorization() {
+    if (on_revocation_) on_revocation_();
+  }
   // Later stamps exceed `stamp`. Leased ones need not if its call waits for the margin.
   void record_stamp(ClusterTime stamp, bool binds_leased_stamps);
   // A call outside a stamp lease returns only once its last stamp lies this far in the past.
@@ -99,7 +107,7 @@ class LayoutState {
   Task<> return_view_lease();
 
   // Stops new operations from using `release`.
-  void begin_release(const LayoutRelease& release) { releases_.push_back(release); }
+  void begin_release(const LayoutRelease& release);
 
  protected:
   enum class ViewLeaseStatus { kExpired, kValid, kRenewalDue };
@@ -157,6 +165,7 @@ class LayoutState {
 
   std::vector<LayoutRelease> releases_;
   Callback on_change_;
+  Callback on_revocation_;
   Condition changed_;
 };
 

@@ -26,14 +26,30 @@ void complete_checksums(const BufferList& payload, std::vector<uint32_t>& checks
 }  // namespace
 
 void PayloadCopy::copy_and_checksum() const {
-  uint32_t* checksum = checksums;
-  size_t chunk_offset = head_size;
-  for (size_t offset = 0; offset < source.size();) {
-    const size_t length = std::min(kCopyStepSize, source.size() - offset);
-    std::memcpy(destination + offset, source.data() + offset, length);
-    offset += length;
-    for (; chunk_offset + kChecksumChunkSize <= offset; chunk_offset += kChecksumChunkSize) {
-      *checksum++ = compute_crc32c({destination + chunk_offset, kChecksumChunkSize});
+  run_payload_copies({this, 1});
+}
+
+void run_payload_copies(std::span<const PayloadCopy> copies) {
+  const char* end = nullptr;    // Of the previous copy.
+  const char* chunk = nullptr;  // The first without a checksum that these copies may fill.
+  uint32_t* checksum = nullptr;
+  for (const PayloadCopy& copy : copies) {
+    // A copy at a chunk boundary may be in another block, even if that follows in memory.
+    if (copy.destination != end || copy.head_size == 0) {
+      chunk = copy.destination + copy.head_size;
+      checksum = copy.checksums;
+    }
+    for (size_t offset = 0; offset < copy.source.size();) {
+      const size_t length = std::min(kCopyStepSize, copy.source.size() - offset);
+      if (copy.destination != copy.source.data()) {
+        std::memcpy(copy.destination + offset, copy.source.data() + offset, length);
+      }
+      offset += length;
+      end = copy.destination + offset;
+      for (; end - chunk >= static_cast<ptrdiff_t>(kChecksumChunkSize);
+           chunk += kChecksumChunkSize) {
+        *checksum++ = compute_crc32c({chunk, kChecksumChunkSize});
+      }
     }
   }
 }
@@ -43,7 +59,7 @@ bool BatchBuilder::is_full() const {
 }
 
 void BatchBuilder::add_extent(uint64_t offset, std::string_view bytes, ClusterTime stamp,
-                              ClusterTime merge_floor, PayloadCopies& copies) {
+                              ClusterTime merge_floor, PayloadCopies& copies, const Buffer* owner) {
   Extent* previous = extents_.empty() ? nullptr : &extents_.back();
   if (previous != nullptr && previous->offset + previous->length == offset &&
       previous->stamp >= merge_floor && previous->stamp <= stamp) {
@@ -53,6 +69,31 @@ void BatchBuilder::add_extent(uint64_t offset, std::string_view bytes, ClusterTi
     extents_.push_back({offset, static_cast<uint32_t>(bytes.size()), stamp});
     reservation_.add_bytes(sizeof(Extent));
   }
+  if (owner != nullptr && bytes.size() >= std::max(owner->get_capacity() / 2, 2 * kBlockSize)) {
+    // Every block but the last stays a multiple of kBlockSize.
+    const size_t head_size = round_up(size_, kBlockSize) - size_;
+    const size_t length = (bytes.size() - head_size) / kBlockSize * kBlockSize;
+    append_copy(bytes.substr(0, head_size), copies);
+    append_reference(owner->get_slice(bytes.data() + head_size - owner->data(), length), copies);
+    bytes.remove_prefix(head_size + length);
+  }
+  append_copy(bytes, copies);
+}
+
+void BatchBuilder::append_reference(Buffer bytes, PayloadCopies& copies) {
+  if (!blocks_.empty()) {
+    blocks_.back().checksums.resize(blocks_.back().data.size() / kChecksumChunkSize);
+  }
+  const size_t size = bytes.size();
+  Block& block = blocks_.emplace_back(
+      Block{std::move(bytes), std::vector<uint32_t>(size / kChecksumChunkSize)});
+  copies.push_back({block.data.get_view(), block.data.data(), 0, block.checksums.data()});
+  reservation_.add_bytes(size);
+  size_ += size;
+}
+
+void BatchBuilder::append_copy(std::string_view bytes, PayloadCopies& copies) {
+  if (bytes.empty()) return;
   if (size_ + bytes.size() <= kMaxSmallPayloadSize) return append_to_small_payload(bytes);
   while (!bytes.empty()) {
     if (blocks_.empty() || blocks_.back().data.size() == blocks_.back().data.get_capacity()) {

@@ -22,6 +22,9 @@ struct PayloadCopy {
 };
 using PayloadCopies = absl::InlinedVector<PayloadCopy, 4>;
 
+// Also computes the checksums of the chunks that consecutive `copies` fill together.
+void run_payload_copies(std::span<const PayloadCopy> copies);
+
 // The payload grows in blocks of geometrically increasing size, which are never moved. While it is
 // much smaller than a block, it is kept in a string instead.
 class BatchBuilder {
@@ -34,9 +37,10 @@ class BatchBuilder {
 
   // Reserves space for `bytes`, and adds to `copies` what must run before the batch is encoded.
   // The previous extent is extended, and takes `stamp`, if it ends at `offset` and its own stamp
-  // is in [merge_floor, stamp].
+  // is in [merge_floor, stamp]. If `bytes` are at least half of the capacity of `owner`, which
+  // contains them and is never changed again, the payload refers to them instead of a copy.
   void add_extent(uint64_t offset, std::string_view bytes, ClusterTime stamp,
-                  ClusterTime merge_floor, PayloadCopies& copies);
+                  ClusterTime merge_floor, PayloadCopies& copies, const Buffer* owner = nullptr);
   void mark_sealed() { reservation_.mark_sealed(); }
 
   // Returns the descriptor, after computing the checksums that no copy has covered.
@@ -51,6 +55,8 @@ class BatchBuilder {
   };
 
   [[nodiscard]] BufferList get_payload() const;
+  void append_copy(std::string_view bytes, PayloadCopies& copies);
+  void append_reference(Buffer bytes, PayloadCopies& copies);
   void append_to_small_payload(std::string_view bytes);
   void add_block(size_t min_size);
 

@@ -34,11 +34,10 @@ class QuotaAllowance {
                                              uint64_t epoch) const {
     return compute_quota_requirement(range, byte_count, epoch <= epoch_ ? allocated_end_ : 0);
   }
-  [[nodiscard]] bool covers(uint64_t byte_count) const {
-    return byte_count <= unused_bytes_.value_or(UINT64_MAX);
-  }
+  [[nodiscard]] uint64_t get_unused_bytes() const { return unused_bytes_.value_or(UINT64_MAX); }
+  [[nodiscard]] bool covers(uint64_t byte_count) const { return byte_count <= get_unused_bytes(); }
   void use_bytes(uint64_t byte_count) {
-    if (unused_bytes_) *unused_bytes_ -= byte_count;
+    if (unused_bytes_) unused_bytes_ = subtract_saturating(*unused_bytes_, byte_count);
   }
   // Used bytes count as uncommitted from when they join a transaction until that is committed.
   void add_uncommitted_bytes(uint64_t byte_count) { uncommitted_bytes_ += byte_count; }

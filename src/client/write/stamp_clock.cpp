@@ -10,8 +10,67 @@ constexpr Duration kAvoidableWaitPerProbe = 1ms;
 // interval to the mean wait.
 constexpr Duration kProbeIntervalPerClient = 50us;
 constexpr Duration kMaxProbeInterval = 200ms;
+constexpr Duration kMinMappingDuration = 4ms;
+constexpr Duration kMaxMappingDuration = 50ms;
 
 }  // namespace
+
+void StampClock::advance_term(uint64_t term) {
+  revoke_mappings();
+  term_ = std::max(term_, term);
+}
+
+void StampClock::raise_leased_stamp_floor(ClusterTime time) {
+  revoke_mappings();
+  leased_stamp_floor_ = std::max(leased_stamp_floor_, time);
+}
+
+StampClock::Borrower StampClock::add_borrower(Callback revoke_mapping) {
+  std::erase_if(borrowers_, [](const auto& borrower) { return borrower.expired(); });
+  auto borrower = std::make_shared<Callback>(std::move(revoke_mapping));
+  borrowers_.push_back(borrower);
+  return borrower;
+}
+
+void StampClock::revoke_mappings() {
+  for (const auto& reference : std::exchange(borrowers_, {})) {
+    if (const Borrower borrower = reference.lock()) (*borrower)();
+  }
+}
+
+// The mapping ends before drift has widened the interval by much more than an eighth.
+std::optional<ClockMapping> StampClock::map_local_time(uint64_t term, ClusterTime expiry) {
+  const LocalTime now = runtime_.get_time();
+  const auto get_offsets = [&](Duration delay) {
+    const int64_t time = (now + delay).time_since_epoch().count();
+    const TimeInterval interval =
+        link_.get_clock().get_interval(term, now + delay).value_or(TimeInterval());
+    return TimeInterval{interval.earliest - time, interval.latest - time};
+  };
+  if (!is_before(term, expiry)) return std::nullopt;
+  const TimeInterval first = get_offsets(0s);
+  const TimeInterval widest = get_offsets(kMaxMappingDuration);
+  const int64_t width = first.latest - first.earliest;
+  const int64_t growth = std::max<int64_t>(widest.latest - widest.earliest - width, 1);
+  const Duration duration =
+      std::max(kMinMappingDuration, kMaxMappingDuration * std::min(width / 8, growth) / growth);
+  const TimeInterval last = get_offsets(duration);
+  return ClockMapping{.term = term,
+                      .start = now,
+                      .expiry = now + duration,
+                      .earliest_offset = std::min(first.earliest, last.earliest) - 1,
+                      .latest_offset = std::max(first.latest, last.latest) + 1,
+                      .violation_count = get_violation_count(),
+                      .floor = last_stamp_,
+                      .leased_floor = leased_stamp_floor_,
+                      .stamp_expiry = expiry};
+}
+
+void StampClock::record_stamp(Stamp stamp) {
+  last_stamp_ = std::max(last_stamp_, stamp.time);
+  ended_terms_.record_stamp(stamp.term);
+  verifying_probe_number_ = link_.get_next_probe_number();
+}
 
 std::optional<ClusterTime> StampClock::get_latest_time(uint64_t term) const {
   if (term < std::max(term_, link_.get_term())) return std::nullopt;
@@ -31,9 +90,7 @@ std::optional<ClusterTime> StampClock::take_stamps(uint64_t term, ClusterTime ex
     link_.request_probe(kMaxProbeInterval);  // One slow probe can leave the interval too wide.
     return std::nullopt;
   }
-  last_stamp_ = first + static_cast<ClusterTime>(count) - 1;
-  ended_terms_.record_stamp(term);
-  verifying_probe_number_ = link_.get_next_probe_number();
+  record_stamp(Stamp{term, first}.advance_by(count - 1));
   return first;
 }
 
@@ -44,9 +101,7 @@ std::optional<ClusterTime> StampClock::take_leased_stamps(const StampLeaseBounds
       std::max({latest - bounds.margin.count(), bounds.start + 1, leased_stamp_floor_ + 1});
   const ClusterTime last = first + static_cast<ClusterTime>(count) - 1;
   if (latest >= bounds.expiry || last >= bounds.expiry) return std::nullopt;
-  last_stamp_ = std::max(last_stamp_, last);
-  ended_terms_.record_stamp(bounds.term);
-  verifying_probe_number_ = link_.get_next_probe_number();
+  record_stamp({bounds.term, last});
   return first;
 }
 
@@ -100,10 +155,10 @@ Task<Status> StampClock::verify_stamps(uint64_t probe_number, uint64_t violation
                        convert_to_seconds(link_.get_last_clock_error()));
 }
 
-void StampClock::account_for_wait(LocalTime now, Duration delay) {
+void StampClock::account_for_wait(LocalTime now, Duration delay, int64_t call_count) {
   const Duration drift = get_max_drift(now - link_.get_last_sample_time());
   // A probe removes the drift, and sometimes has a shorter round trip than the best one so far.
-  avoidable_wait_ += std::min(delay, 2 * drift + delay / 8);
+  avoidable_wait_ += call_count * std::min(delay, 2 * drift + delay / 8);
   if (avoidable_wait_ < kAvoidableWaitPerProbe || now - probe_request_time_ < probe_interval_)
     return;
   link_.request_optional_probe(probe_interval_ / 2);

@@ -36,20 +36,35 @@ struct StampLeaseBounds {
   Duration margin{};
 };
 
+// From `start` to `expiry`, the clock of `term` is between the local time plus each offset.
+struct ClockMapping {
+  uint64_t term = 0;
+  LocalTime start;
+  LocalTime expiry;
+  int64_t earliest_offset = 0;
+  int64_t latest_offset = 0;
+  uint64_t violation_count = 0;
+  // Stamps lie between a floor and `stamp_expiry`.
+  ClusterTime floor = 0;
+  ClusterTime leased_floor = 0;
+  ClusterTime stamp_expiry = 0;
+};
+
 class StampClock {
  public:
+  // Its callback must stop the use of a ClockMapping. It is registered while the object exists.
+  using Borrower = std::shared_ptr<Callback>;
+
   StampClock(Runtime& runtime, rpc::MetadataLink& link, DataServerPool& pool)
       : runtime_(runtime), link_(link), ended_terms_(runtime, link, pool) {}
 
   // From now on, no stamp is taken from the clock of a term below `term`.
-  void advance_term(uint64_t term) { term_ = std::max(term_, term); }
+  void advance_term(uint64_t term);
   // From now on, stamps exceed `time`, a reading of the metadata server. So an only writer outranks
   // all earlier writes even if its own clock has stopped.
   void raise_stamp_floor(ClusterTime time) { last_stamp_ = std::max(last_stamp_, time); }
   // From now on, leased stamps exceed `time` too, which they otherwise need not.
-  void raise_leased_stamp_floor(ClusterTime time) {
-    leased_stamp_floor_ = std::max(leased_stamp_floor_, time);
-  }
+  void raise_leased_stamp_floor(ClusterTime time);
   // True if `term` is the latest one heard of and its clock has certainly not reached `expiry`.
   [[nodiscard]] bool is_before(uint64_t term, ClusterTime expiry) const;
   // Reserves `count` consecutive stamps and returns the first, or nullopt if `term` is not the
@@ -57,6 +72,13 @@ class StampClock {
   std::optional<ClusterTime> take_stamps(uint64_t term, ClusterTime expiry, size_t count);
   // The same under a stamp lease. These stamps may precede the client's earlier ones.
   std::optional<ClusterTime> take_leased_stamps(const StampLeaseBounds& bounds, size_t count);
+  // For stamps that are computed later. Returns nullopt if take_stamps() would.
+  std::optional<ClockMapping> map_local_time(uint64_t term, ClusterTime expiry);
+  Borrower add_borrower(Callback revoke_mapping);
+  // Call it for the highest stamp that was computed from a mapping.
+  void record_stamp(Stamp stamp);
+  // Call it for calls that have waited for `delay`. It may request a probe.
+  void account_for_wait(LocalTime now, Duration delay, int64_t call_count = 1);
   // Returns the margin with which leased stamps of `term` would need no wait, and keeps the clock
   // probed, which otherwise only waits do.
   Duration select_margin(uint64_t term);
@@ -84,11 +106,12 @@ class StampClock {
 
  private:
   [[nodiscard]] std::optional<ClusterTime> get_latest_time(uint64_t term) const;
-  void account_for_wait(LocalTime now, Duration delay);
+  void revoke_mappings();
 
   Runtime& runtime_;
   rpc::MetadataLink& link_;
   EndedTermVerifier ended_terms_;
+  std::vector<std::weak_ptr<Callback>> borrowers_;
   uint64_t term_ = 0;
   ClusterTime last_stamp_ = 0;
   ClusterTime leased_stamp_floor_ = 0;

@@ -200,6 +200,7 @@ bool StampLease::needs_request(const Stream& stream) const {
 }
 
 pb::LeaseStamps::Request StampLease::release_undesired_bytes() {
+  layout_.revoke_authorization();
   const bool is_lease_valid = is_valid();
   std::vector<WritePattern> joinable_patterns;
   std::vector<Member> joinable_members;
@@ -262,6 +263,7 @@ Task<> StampLease::send_requests() {
 
 void StampLease::apply_reply(const pb::LeaseStamps::Reply& reply,
                              const pb::LeaseStamps::Request& request) {
+  layout_.revoke_authorization();
   layout_.adopt_stamp_margin(reply.file_margin());
   if (reply.ends().empty() || reply.ends_size() != request.patterns_size()) return;
   for (const Member& member : members_) {

@@ -1,5 +1,8 @@
 #include "client/write/write_buffer.h"
 
+#include <algorithm>
+#include <bit>
+
 namespace leasefs::client {
 namespace {
 
@@ -10,6 +13,8 @@ constexpr uint64_t kMinBytesToSendEarly = 2 * kMiB;
 constexpr Duration kMaxPartialBatchAge = 500ms;
 // See has_many_tiny_batches().
 constexpr size_t kMaxTinyBatchCountToSendEarly = 16;
+constexpr SizeLimit kRingSizeLimit{"staging_ring_size", kMiB, 256};
+constexpr uint64_t kMinRingSize = 64 * kKiB;
 
 }  // namespace
 
@@ -62,6 +67,16 @@ void WriteBuffer::select_file(FileId file_id, const std::shared_ptr<Callback>& s
   const auto seal_previous = std::exchange(seal_selected_file_, seal_batches).lock();
   if (has_many_tiny_batches()) return;
   if (seal_previous && *seal_previous) std::exchange(*seal_previous, nullptr)();
+}
+
+// Rings get half of their share, which leaves room for those of the next files.
+uint64_t WriteBuffer::select_ring_size(uint64_t record_size, size_t expected_count) const {
+  const uint64_t budget = capacity_ / 2;
+  const uint64_t share = budget / 2 / std::max(expected_count, ring_count_ + 1);
+  const uint64_t size = std::max(std::bit_floor(std::min(std::max(share, kMinRingSize),
+                                                         runtime_.get_size_limit(kRingSizeLimit))),
+                                 std::bit_ceil(4 * record_size));
+  return ring_bytes_ + size <= budget ? size : 0;
 }
 
 void WriteBuffer::seal_excess_batches() {

@@ -51,6 +51,18 @@ class WriteBuffer {
   // switch.
   void select_file(FileId file_id, const std::shared_ptr<Callback>& seal_batches);
 
+  // The rings of staging buffers have a budget of their own, half of the capacity. Returns the size
+  // for a new one that takes records of `record_size` and is one of `expected_count`, or 0.
+  [[nodiscard]] uint64_t select_ring_size(uint64_t record_size, size_t expected_count) const;
+  void add_ring(uint64_t size) {
+    ring_bytes_ += size;
+    ++ring_count_;
+  }
+  void remove_ring(uint64_t size) {
+    ring_bytes_ -= size;
+    --ring_count_;
+  }
+
  private:
   [[nodiscard]] uint64_t get_sealed_bytes() const { return used_bytes_ - partial_bytes_; }
   // Tiny batches cost processor time and almost no transfer time, so they are not sealed by age. At
@@ -64,6 +76,8 @@ class WriteBuffer {
   SendWindow& window_;
   uint64_t used_bytes_ = 0;
   uint64_t partial_bytes_ = 0;
+  uint64_t ring_bytes_ = 0;
+  size_t ring_count_ = 0;
   std::list<Reservation*> partial_batches_;  // Oldest first.
   FileId selected_file_id_ = 0;
   std::weak_ptr<Callback> seal_selected_file_;

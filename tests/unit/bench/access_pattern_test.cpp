@@ -37,7 +37,7 @@ RC_GTEST_PROP(AccessPatternTest, EachByteBelongsToOneRankOrOneHole, ()) {
   const auto offset = *rc::gen::inRange<uint64_t>(0, 2000);
   const PatternOptions options{
       .kind = *rc::gen::element(PatternKind::kSegmented, PatternKind::kStrided, PatternKind::kGrid,
-                                PatternKind::kContiguous),
+                                PatternKind::kMesh, PatternKind::kContiguous),
       .extent = {offset, offset + *rc::gen::inRange<uint64_t>(0, 300'000)},
       .rank_count = *rc::gen::inRange<uint32_t>(1, 70),
       .record_size = *rc::gen::inRange<uint64_t>(0, 500),
@@ -94,6 +94,20 @@ TEST(AccessPatternTest, GridHasSeparateRowsAndHolesAndEndsInAHole) {
   const auto holes = list_holes(*pattern, extent);
   EXPECT_GT(holes.size(), 4000);
   EXPECT_EQ(holes.back().end, extent.end);
+}
+
+TEST(AccessPatternTest, MeshHasNeitherACommonLengthNorACommonStride) {
+  const auto pattern = create_access_pattern({PatternKind::kMesh, {1000, 128 * kMiB}, 32});
+  const auto pieces = list_ranges(*pattern, 5);
+  ASSERT_GT(pieces.size(), 1000);
+  std::set<uint64_t> lengths;
+  std::set<uint64_t> strides;
+  for (size_t index = 1; index < pieces.size(); ++index) {
+    lengths.insert(pieces[index].end - pieces[index].offset);
+    strides.insert(pieces[index].offset - pieces[index - 1].offset);
+  }
+  EXPECT_GT(lengths.size(), pieces.size() * 3 / 4);
+  EXPECT_GT(strides.size(), pieces.size() * 3 / 4);
 }
 
 TEST(AccessPatternTest, SkewConcentratesTheBytesOnFewRanks) {
