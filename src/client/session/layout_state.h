@@ -103,6 +103,10 @@ class LayoutState {
 
   // Adopts the view lease in `state`, the reply to `request`.
   void accept_view_lease(const pb::Layout& state, Lease::ViewRequest request);
+  // Until then, the view lease holds and needs no renewal, unless it is returned.
+  [[nodiscard]] LocalTime get_view_check_time() const {
+    return std::min(view_renewal_time_, view_lease_end_);
+  }
   // Ends the view lease at once, and returns when no ViewHold exists.
   Task<> return_view_lease();
 

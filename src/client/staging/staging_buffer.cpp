@@ -24,14 +24,17 @@ leasefs_staging_record load_record(const char* address) {
 
 }  // namespace
 
-StagingBuffer::StagingBuffer(Buffer header, Buffer ring, Buffer credits, Callback on_drain_request)
+StagingBuffer::StagingBuffer(Buffer header, Buffer ring, Buffer credits, Striping striping,
+                             Callback on_drain_request)
     : header_(std::move(header)),
       ring_(std::move(ring)),
       credits_(std::move(credits)),
       ring_size_(ring_.size()),
       on_drain_request_(std::move(on_drain_request)) {
   LEASEFS_CHECK(std::has_single_bit(ring_size_) && ring_size_ <= LEASEFS_STAGING_MAX_RING_SIZE);
-  *get_header() = {.ring_size = ring_size_};
+  *get_header() = {.ring_size = ring_size_,
+                   .stripe_unit = striping.stripe_unit,
+                   .stripe_count = striping.stripe_count};
 }
 
 void StagingBuffer::grant_authorization(const leasefs_staging_authorization& authorization) {

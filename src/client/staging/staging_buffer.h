@@ -5,6 +5,7 @@
 #include "client/staging/staging_format.h"
 #include "common/buffer.h"
 #include "common/runtime.h"
+#include "protocol/placement.h"
 
 namespace leasefs::client {
 
@@ -12,7 +13,8 @@ namespace leasefs::client {
 class StagingBuffer {
  public:
   // The size of `ring` is a power of two. `on_drain_request` is not invoked after mark_detached().
-  StagingBuffer(Buffer header, Buffer ring, Buffer credits, Callback on_drain_request);
+  StagingBuffer(Buffer header, Buffer ring, Buffer credits, Striping striping,
+                Callback on_drain_request);
 
   // For the caller, on any thread.
   [[nodiscard]] char* get_ring() const { return ring_.data(); }

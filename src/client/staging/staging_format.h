@@ -60,7 +60,9 @@ struct leasefs_staging_header {
   uint64_t waiting_call_count;  // Of consecutive calls with an ordinary wait.
   uint64_t caller_padding[6];
   // The owner writes the rest, and never reads it.
-  uint64_t ring_size;  // A power of two. It never changes.
+  uint64_t ring_size;  // A power of two. It and the next two never change.
+  uint64_t stripe_unit;
+  uint64_t stripe_count;
   uint64_t drained_position;
   uint64_t released_position;  // The caller may overwrite the records before it.
   struct leasefs_staging_authorization authorization;
@@ -77,9 +79,6 @@ struct leasefs_staging_record {
 // Shared by the buffers of one layout. It is followed by one int64_t per stripe: the bytes of the
 // space grant that records may still use.
 struct leasefs_staging_credits {
-  uint64_t stripe_unit;  // These two never change.
-  uint64_t stripe_count;
-  uint64_t constant_padding[6];
   uint64_t position;  // The total length of the records that have been prepared.
   uint64_t position_padding[7];
 };
@@ -150,13 +149,14 @@ static inline bool leasefs_is_range_leased(
 }
 
 // Credit is never given back: the next authorization recovers what failed calls have taken.
-static inline bool leasefs_take_stripe_credits(struct leasefs_staging_credits* credits,
+static inline bool leasefs_take_stripe_credits(const struct leasefs_staging_header* header,
+                                               struct leasefs_staging_credits* credits,
                                                uint64_t offset, uint64_t length) {
   while (length > 0) {
-    const uint64_t unit = offset / credits->stripe_unit;
-    const uint64_t unit_rest = (unit + 1) * credits->stripe_unit - offset;
+    const uint64_t unit = offset / header->stripe_unit;
+    const uint64_t unit_rest = (unit + 1) * header->stripe_unit - offset;
     const uint64_t part_length = length < unit_rest ? length : unit_rest;
-    int64_t* credit = leasefs_get_stripe_credits(credits) + unit % credits->stripe_count;
+    int64_t* credit = leasefs_get_stripe_credits(credits) + unit % header->stripe_count;
     const int64_t cost = (int64_t)leasefs_compute_record_cost(part_length);
     if (__atomic_sub_fetch(credit, cost, __ATOMIC_RELAXED) < 0) return false;
     offset += part_length;
@@ -185,7 +185,7 @@ static inline bool leasefs_prepare_record(struct leasefs_staging_header* header,
   const uint64_t next_head = leasefs_advance_head(ring_size, head, length);
   const uint64_t released = __atomic_load_n(&header->released_position, __ATOMIC_ACQUIRE);
   if (leasefs_get_ring_distance(released, next_head) > ring_size ||
-      !leasefs_take_stripe_credits(credits, offset, length)) {
+      !leasefs_take_stripe_credits(header, credits, offset, length)) {
     return false;
   }
   const uint64_t position = __atomic_fetch_add(&credits->position, length, __ATOMIC_SEQ_CST);
