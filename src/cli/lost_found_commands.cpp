@@ -2,7 +2,9 @@
 #include <absl/strings/ascii.h>
 #include <sys/stat.h>
 
+#include "admin/local_destination.h"
 #include "cli/cluster_connection.h"
+#include "data/restore/diverged_replica.h"
 #include "protocol/restore.pb.h"
 
 namespace leasefs::cli {
@@ -63,6 +65,45 @@ Status remove_lost_files(ClusterConnection& cluster, const LostFoundOptions& opt
   return {};
 }
 
+struct ExportOptions {
+  std::vector<std::filesystem::path> log_paths;
+  std::filesystem::path output_path;
+  bool is_json = false;
+};
+
+Status export_diverged_replicas(const ExportOptions& options) {
+  if (std::error_code error; std::filesystem::exists(options.output_path, error)) {
+    return make_system_error(EEXIST, "create " + options.output_path.native());
+  }
+  ASSIGN_OR_RETURN(const auto output,
+                   admin::LocalDestination::open(options.output_path, S_IRUSR | S_IWUSR));
+  uint64_t total_bytes = 0;
+  for (const std::filesystem::path& log_path : options.log_paths) {
+    ASSIGN_OR_RETURN(const uint64_t byte_count,
+                     data::export_diverged_replica(
+                         log_path, options.output_path.parent_path() / admin::make_temporary_name(),
+                         output->get_descriptor()));
+    total_bytes += byte_count;
+  }
+  RETURN_IF_ERROR(output->save_content());
+  RETURN_IF_ERROR(output->commit());
+  print_result({{"stripe_count", options.log_paths.size()}, {"stored_bytes", total_bytes}},
+               options.is_json);
+  return {};
+}
+
+void add_export_command(CLI::App& group) {
+  const auto options = std::make_shared<ExportOptions>();
+  CLI::App& command = *group.add_subcommand(
+      "export", "Write the bytes of diverged replicas to a local file; it needs no server");
+  command.add_option("LOG", options->log_paths, "The diverged-*.log of each stripe of one file")
+      ->required();
+  command.add_option("--output", options->output_path, "A new file; other stripes are holes")
+      ->required();
+  command.add_flag("--json", options->is_json, "Print the result as JSON");
+  set_action(command, [options] { return export_diverged_replicas(*options); });
+}
+
 }  // namespace
 
 void add_lost_found_commands(CLI::App& app) {
@@ -78,6 +119,7 @@ void add_lost_found_commands(CLI::App& app) {
   recover.command.add_option("PATH", recover.options.path, "The new name")->required();
   auto remove = add_client_command(group, "remove", "Delete files for good", remove_lost_files);
   remove.command.add_option("ID", remove.options.file_ids, "From `lost-found list`")->required();
+  add_export_command(group);
 }
 
 }  // namespace leasefs::cli

@@ -105,8 +105,11 @@ def fork_history(files: ExpectedFiles, first_commit_count: int) -> bytes:
 
 
 def has_diverged_bytes(cluster: Cluster, content: bytes) -> bool:
-    return any(content[:64] in path.read_bytes()
-               for path in cluster.get_disk_path("ds0").glob("diverged-*"))
+    [log_path] = cluster.get_disk_path("ds0").glob("diverged-*.log")
+    output_path, log_bytes = cluster.directory / "exported", log_path.read_bytes()
+    result = cluster.run_json_command("lost-found", "export", log_path, "--output", output_path)
+    assert result["stored_bytes"] == len(content) and log_path.read_bytes() == log_bytes
+    return output_path.read_bytes() == content
 
 
 @pytest.mark.parametrize("is_backup_later", [False, True])
