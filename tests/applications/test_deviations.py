@@ -25,6 +25,7 @@ from applications.interpreter import (execute_line, execute_successfully, read_r
 from applications.machines import Machines
 from applications.marks import needs_shared_mappings
 from applications.system_calls import expect_error, open_descriptor
+from applications.test_acls import ACCESS_ACL
 from applications.test_signals import EXIT_TIMEOUT, pause_servers
 from applications.test_unchecked_writes import lose_write
 from support.cluster import Cluster
@@ -63,6 +64,21 @@ def test_copy_ends_at_the_cached_size_until_a_stat(cluster: Cluster) -> None:
         assert os.copy_file_range(source, target, 100, 0) == 0
         os.fstat(source)
         assert os.copy_file_range(source, target, 100, 0) == len(b"committed")
+
+
+def test_descriptor_shows_a_changed_acl_after_a_stat(cluster: Cluster) -> None:
+    mount = cluster.mount()
+    path, other_path = mount.path / "file", cluster.mount().path / "file"
+    with open_descriptor(path) as descriptor:
+        subprocess.run(["setfacl", "-m", "u:1000:r", other_path], check=True)
+        os.fstat(descriptor)
+        first_acl = os.getxattr(descriptor, ACCESS_ACL)
+        subprocess.run(["setfacl", "-m", "u:1000:rw", other_path], check=True)
+        with pause_process(mount.process.pid):
+            assert os.getxattr(descriptor, ACCESS_ACL) == first_acl
+        os.fstat(descriptor)
+        assert os.getxattr(descriptor, ACCESS_ACL) == os.getxattr(other_path, ACCESS_ACL)
+        assert os.getxattr(descriptor, ACCESS_ACL) != first_acl
 
 
 def test_mapping_shows_a_commit_after_a_lock(cluster: Cluster) -> None:

@@ -188,6 +188,29 @@ def test_stripe_that_missed_a_truncate_is_unreadable(start_cluster: StartCluster
     expect_recovery_with_unreadable_byte(cluster, file_id, offset=MIB)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the replicas equal those after a commit to the other stripe alone")
+def test_stripe_that_was_rolled_back_to_the_backup_is_unreadable(
+        start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=4, metadata_servers=1, repair_delay="1h")
+    files = ExpectedFiles(cluster)
+    create_file(files, "/file", 2 * MIB, stripe_count=2)
+    wait_until_fsck_passes(cluster)
+    backup_path, file_id = take_backup(cluster), get_file_id(cluster, "/file")
+    stale_node, lost_node = list_stripe_servers(cluster, "/file")[1]
+    cluster.stop_node(stale_node)
+    cluster.copy_disk(stale_node)
+    start_in_turn(cluster, [stale_node])
+    cluster.wait_until_healthy()
+    files.write_range("/file", 0, 2 * MIB)
+    wait_until_fsck_passes(cluster)
+    cluster.kill_nodes("mds0")
+    cluster.restore_disk(stale_node)
+
+    restore_cluster(cluster, backup_path, [lost_node])
+    expect_recovery_with_unreadable_byte(cluster, file_id, offset=MIB)
+
+
 def test_commit_that_only_some_stripes_have_saved_is_unreadable(
         start_cluster: StartCluster) -> None:
     cluster = start_cluster(data_servers=4, metadata_servers=1, repair_delay="1h")
