@@ -54,7 +54,9 @@ Task<Result<rpc::Response<pb::CheckRewrite>>> RewriteService::handle_check_rewri
     co_return *reply;
   }
   for (const LayoutId layout_id : request.unreported_layout_ids()) {
-    if (store->get_state().find_uncommitted_end(layout_id) > request.end_offset()) co_return *reply;
+    const uint64_t end_offset = store->get_state().find_uncommitted_end(layout_id);
+    if (end_offset > request.end_offset()) co_return *reply;
+    if (end_offset > 0) reply->add_layout_ids_with_batches(layout_id);
   }
   const ReplicaStore::View view = co_await store->get_view();
   Callback check = [reply, request, index = view.index] {

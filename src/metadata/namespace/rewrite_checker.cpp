@@ -20,11 +20,11 @@ constexpr int kMaxRewriteCheckAttemptCount = 3;
 // Below this size, an overwrite of every byte may be the update of a header.
 constexpr uint64_t kMaxHeaderSize = kMiB;
 
-// Writes that never left a crashed client have no trace, so they may lie beyond the size.
+// True if the file is small and its rewrite has added no byte. That cannot repeat a lost tail.
 bool may_be_header_update(const File& file) {
   const LossState& losses = get_losses(file);
-  return !losses.unreported_layout_ids.empty() && losses.lost_end == 0 &&
-         file.size < kMaxHeaderSize && file.growth_layout_id < losses.first_later_layout_id;
+  return losses.lost_end == 0 && file.size < kMaxHeaderSize &&
+         file.growth_layout_id < losses.first_later_layout_id;
 }
 
 auto make_missing_rewrite_error(FileId file_id, uint32_t stripe) {
@@ -64,7 +64,6 @@ bool RewriteChecker::may_be_rewritten(const File& file, bool are_writers_flushed
   const LossState& losses = get_losses(file);
   const uint64_t* checked_change_count = find_value(checked_change_counts_, file.id);
   if (!losses.has_loss() || file.size == 0 || file.size < losses.lost_end ||
-      may_be_header_update(file) ||
       (checked_change_count != nullptr && *checked_change_count == file.change_count)) {
     return false;
   }
@@ -124,16 +123,22 @@ Task<Status> RewriteChecker::check_file(const File& file) {
   const uint64_t end_offset = losses.unreported_layout_ids.empty() ? file.size : kMaxFileSize;
   const uint64_t stripe_count =
       std::min<uint64_t>(striping.stripe_count, ((end_offset - 1) / striping.stripe_unit) + 1);
+  // The writes of a layout without a stored batch may lie anywhere.
+  absl::btree_set<LayoutId> unknown_layout_ids;
+  if (may_be_header_update(file)) unknown_layout_ids = losses.unreported_layout_ids;
   // Most files fail at their first byte, and the other servers then need not load an index.
-  CO_RETURN_IF_ERROR(co_await check_stripe(request, 0));
+  CO_RETURN_IF_ERROR(co_await check_stripe(request, 0, unknown_layout_ids));
   TaskGroup checks(term_.runtime, kMaxRunningStripeCheckCount);
   for (uint32_t stripe = 1; stripe < stripe_count; ++stripe) {
-    co_await checks.start_task(check_stripe(request, stripe));
+    co_await checks.start_task(check_stripe(request, stripe, unknown_layout_ids));
   }
-  co_return co_await checks.finish();
+  CO_RETURN_IF_ERROR(co_await checks.finish());
+  if (!unknown_layout_ids.empty()) co_return make_missing_rewrite_error(request.file_id(), 0);
+  co_return Status();
 }
 
-Task<Status> RewriteChecker::check_stripe(pb::CheckRewrite::Request request, uint32_t stripe) {
+Task<Status> RewriteChecker::check_stripe(pb::CheckRewrite::Request request, uint32_t stripe,
+                                          absl::btree_set<LayoutId>& unknown_layout_ids) {
   const File* file = term_.state.find_file(request.file_id());
   const bool is_below_end = uint64_t{stripe} * request.stripe_unit() < request.end_offset();
   if (file == nullptr || (is_below_end && file->stripes[stripe].version == 0)) {
@@ -153,6 +158,8 @@ Task<Status> RewriteChecker::check_stripe(pb::CheckRewrite::Request request, uin
     const rpc::ChannelPointer channel = server.channel;
     const auto response = co_await channel->call<pb::CheckRewrite>(request, kRewriteCheckTimeout);
     if (!response) continue;
+    for (const LayoutId id : response->reply.layout_ids_with_batches())
+      unknown_layout_ids.erase(id);
     if (response->reply.is_rewritten()) co_return Status();
     co_return make_missing_rewrite_error(request.file_id(), stripe);
   }

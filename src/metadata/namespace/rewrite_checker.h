@@ -27,7 +27,9 @@ class RewriteChecker {
   [[nodiscard]] bool may_be_rewritten(const File& file, bool are_writers_flushed) const;
   // These two fail with kDataLost if a byte has not been rewritten.
   Task<Status> check_file(const File& file);
-  Task<Status> check_stripe(pb::CheckRewrite::Request request, uint32_t stripe);
+  // Removes the layouts of which the replica has had a batch from `unknown_layout_ids`.
+  Task<Status> check_stripe(pb::CheckRewrite::Request request, uint32_t stripe,
+                            absl::btree_set<LayoutId>& unknown_layout_ids);
   Task<> check_in_background(FileId file_id);
 
   Term& term_;
