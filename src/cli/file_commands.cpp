@@ -14,6 +14,7 @@
 #include "admin/tree_walk.h"
 #include "cli/inspected_path.h"
 #include "protocol/file_usage.h"
+#include "protocol/redundancy_scheme.h"
 
 namespace leasefs::cli {
 namespace {
@@ -22,6 +23,7 @@ struct StripingFlags {
   uint64_t stripe_unit = 0;
   uint32_t stripe_count = 0;
   uint32_t mirror_count = 0;
+  std::string erasure_coding;
   std::string compression;
 };
 
@@ -43,6 +45,8 @@ void add_striping_options(CLI::App& command, StripingFlags& flags) {
   command.add_option("--stripe-count", flags.stripe_count, "Number of stripes")
       ->check(CLI::Range(1U, kMaxStripeCount));
   command.add_option("--mirrors", flags.mirror_count, "Replicas of each stripe");
+  command.add_option("--erasure-coding", flags.erasure_coding,
+                     "K+M data and parity shards, as in 8+2, in place of mirrors");
   command
       .add_option("--compression", flags.compression,
                   "auto (the default) compresses unless the client's processor is the limit")
@@ -58,6 +62,10 @@ Result<pb::StripingOptions> make_striping(const StripingFlags& flags) {
   striping.set_stripe_unit(flags.stripe_unit);
   striping.set_stripe_count(flags.stripe_count);
   striping.set_mirror_count(flags.mirror_count);
+  if (!flags.erasure_coding.empty()) {
+    ASSIGN_OR_RETURN(const RedundancyScheme scheme, parse_erasure_coding(flags.erasure_coding));
+    *striping.mutable_erasure_coding() = encode_scheme(scheme);
+  }
   if (pb::Compression compression{}; pb::Compression_Parse(
           "COMPRESSION_" + absl::AsciiStrToUpper(flags.compression), &compression)) {
     striping.set_compression(compression);

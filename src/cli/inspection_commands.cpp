@@ -81,6 +81,7 @@ Json describe_stripes(const Placement& placement, const pb::FileView& view,
     for (const auto& [server_id, state, shard_index] : stripe.replicas) {
       row["servers"].push_back(names[server_id]);
       row["states"].push_back(format_enumerator(pb::ReplicaState_Name(state)));
+      if (placement.scheme.is_erasure_coded()) row["shard_indexes"].push_back(shard_index);
     }
     rows.push_back(std::move(row));
   }
@@ -110,13 +111,16 @@ Status show_layout(ClusterConnection& cluster, const InspectionOptions& options)
   ASSIGN_OR_RETURN(const auto server_map, entry.fetch_server_names());
   Json holders = Json::array();
   for (const auto& holder : layout.holders()) holders.push_back(describe_holder(holder));
+  const Json redundancy = placement.scheme.is_erasure_coded()
+                              ? Json{"erasure_coding", format_erasure_coding(placement.scheme)}
+                              : Json{"mirror_count", layout.mirror_count()};
   cluster.print_result({{"path", path.text},
                         {"file_id", layout.attributes().file_id()},
                         {"size", layout.view().size()},
                         {"epoch", placement.epoch},
                         {"stripe_unit", placement.stripe_unit},
                         {"stripe_count", placement.stripes.size()},
-                        {"mirror_count", layout.mirror_count()},
+                        redundancy,
                         {"compression", format_enumerator(pb::Compression_Name(std::max(
                                             placement.compression, pb::COMPRESSION_AUTO)))},
                         {"stripes", describe_stripes(placement, layout.view(), server_map)},

@@ -1,6 +1,8 @@
 #include "cli/metadata_settings.h"
 
-#include "protocol/server_ring.h"
+#include <cstdlib>
+
+#include "protocol/redundancy_scheme.h"
 #include "rpc/address.h"
 
 namespace leasefs::cli {
@@ -60,6 +62,7 @@ Result<metadata::MetadataServerOptions> MetadataSettings::build_options() const 
   result.advertised_address = server.replace_wildcard_host().value_or(server.listen_address);
   result.mirror_count = mirror_count;
   result.stripe_unit = stripe_unit;
+  result.allows_erasure_coding = std::getenv("LEASEFS_TEST_ERASURE_CODING") != nullptr;
   return result;
 }
 

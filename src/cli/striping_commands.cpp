@@ -11,6 +11,7 @@
 #include "admin/tree_walk.h"
 #include "cli/cluster_connection.h"
 #include "metadata/placement/placement_selection.h"
+#include "protocol/striping_options.h"
 #include "protocol/system_attributes.h"
 
 namespace leasefs::cli {
@@ -57,9 +58,13 @@ Status show_striping(ClusterConnection& cluster, const StripingCommandOptions& o
               {"cluster_defaults", Json::array()}};
   for (const auto& [key, value] : {std::pair("stripe_unit", own.stripe_unit()),
                                    {"stripe_count", own.stripe_count()},
-                                   {"mirror_count", own.mirror_count()},
+                                   {"mirror_count", has_scheme(own)},
                                    {"compression", own.compression()}}) {
     if (value == 0) result["cluster_defaults"].push_back(key);
+  }
+  if (effective.has_erasure_coding()) {
+    result.erase("mirror_count");
+    result["erasure_coding"] = format_erasure_coding(get_scheme(effective));
   }
   if (!cluster.is_json()) {
     result["stripe_unit"] = format_size(effective.stripe_unit());
@@ -73,9 +78,16 @@ Status show_striping(ClusterConnection& cluster, const StripingCommandOptions& o
 Status set_mounted_directory(const fs::path& path, const fs::path& subject,
                              const std::string& text) {
   if (::setxattr(path.c_str(), kStripingAttribute, text.data(), text.size(), 0) == 0) return {};
-  if (errno != ENOSPC) return make_system_error(errno, subject.native());
-  return make_error(ErrorCode::kNoSpace, "{}: --mirrors exceeds the number of failure domains",
-                    subject.native());
+  const int error_number = errno;
+  const bool has_shards = apply_striping_text({}, text)->has_erasure_coding();
+  if (error_number == ENOTSUP && has_shards) {
+    return make_error(ErrorCode::kNotSupported,
+                      "{}: erasure coding is not available in this release; use mirrors",
+                      subject.native());
+  }
+  if (error_number != ENOSPC) return make_system_error(error_number, subject.native());
+  return make_error(ErrorCode::kNoSpace, "{}: {} exceeds the number of failure domains",
+                    subject.native(), has_shards ? "--erasure-coding" : "--mirrors");
 }
 
 // These three return the number of changed directories. This one reaches each through the
@@ -131,8 +143,9 @@ Status set_striping(ClusterConnection& cluster, const StripingCommandOptions& op
   std::string text;
   for (const auto& [key, value] : options.settings) text += fmt::format("{}={} ", key, value);
   if (text.empty()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "set requires --stripe-unit, --stripe-count, --mirrors or --compression");
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "set requires --stripe-unit, --stripe-count, --mirrors, --erasure-coding or --compression");
   }
   // A mount would report only EINVAL.
   ASSIGN_OR_RETURN(const pb::StripingOptions striping, apply_striping_text({}, text));
@@ -173,6 +186,8 @@ void add_striping_commands(CLI::App& app) {
   add_setting_option(set, "--stripe-unit", "stripe_unit", "Bytes per stripe unit");
   add_setting_option(set, "--stripe-count", "stripe_count", "Number of stripes");
   add_setting_option(set, "--mirrors", "mirrors", "Replicas of each stripe");
+  add_setting_option(set, "--erasure-coding", "erasure_coding",
+                     "K+M data and parity shards, as in 8+2, in place of mirrors");
   add_setting_option(set, "--compression", "compression", "auto, always, never");
   set.command.add_flag("-r,--recursive", set.options.is_recursive,
                        "Also change the existing subdirectories");

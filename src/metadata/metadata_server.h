@@ -23,6 +23,9 @@ struct MetadataServerOptions {
   // A silent client keeps what nobody else needs for this long, and at least for `lease`.
   Duration eviction_timeout = 120s;
   uint32_t mirror_count = 2;
+  // Erasure coding stores and sends 1.25 times a checkpoint in place of twice. It is off until its
+  // fault tests have passed an independent check; see journal/erasure-coding-design.md.
+  bool allows_erasure_coding = false;
   uint32_t stripe_unit = kDefaultStripeUnit;
   // A data server is down after this long without a heartbeat, or with a stalled disk.
   Duration failure_timeout = 1500ms;

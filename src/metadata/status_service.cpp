@@ -16,12 +16,13 @@ constexpr size_t kMaxCheckedStripeCount = 100'000;
 std::string describe_file_problem(const State& state, const File& file) {
   for (const auto& entry : file.stripes.get_entries()) {
     const StripePlacement stripe = file.placement.stripes[entry.index];
-    const uint32_t count = state.replicas.count_mirrors(stripe, [](ServerId) { return true; });
-    if (count < file.mirror_count &&
+    const uint32_t count = state.replicas.count_set_members(file.placement.scheme, stripe.replicas,
+                                                            [](ServerId) { return true; });
+    if (count < file.get_replica_count() &&
         count <
-            std::ranges::count(stripe.replicas, pb::REPLICA_IN_SYNC, &ReplicaPlacement::state)) {
+            count_shards(file.placement.scheme, stripe.replicas, &ReplicaPlacement::is_in_sync)) {
       return fmt::format("stripe {}: its replicas are in {} of {} failure domains", entry.index,
-                         count, file.mirror_count);
+                         count, file.get_replica_count());
     }
   }
   return {};
@@ -271,7 +272,7 @@ Result<pb::DescribeLayout::Reply> StatusService::describe_layout(
   *reply.mutable_attributes() = encode_attributes(state, *inode);
   *reply.mutable_placement() = encode_placement(file->placement, PlacementForm::kCompact);
   *reply.mutable_view() = encode_view(*file);
-  reply.set_mirror_count(file->mirror_count);
+  reply.set_mirror_count(file->get_replica_count());
   reply.set_problem(describe_file_problem(state, *file));
   std::vector<const Layout*> layouts = state.prefetch_layouts(file->layout_ids);
   std::ranges::copy(term_.soft_layouts.list_file_layouts(file->id), std::back_inserter(layouts));

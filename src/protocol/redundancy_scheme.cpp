@@ -5,7 +5,6 @@
 #include <absl/strings/str_split.h>
 
 namespace leasefs {
-namespace {
 
 Result<RedundancyScheme> check_erasure_coding(RedundancyScheme scheme) {
   const auto [data_count, parity_count] = scheme;
@@ -18,8 +17,6 @@ Result<RedundancyScheme> check_erasure_coding(RedundancyScheme scheme) {
                     format_erasure_coding(scheme), kMinDataShardCount, kMaxDataShardCount,
                     kMinParityShardCount, kMaxParityShardCount);
 }
-
-}  // namespace
 
 pb::RedundancyScheme encode_scheme(RedundancyScheme scheme) {
   pb::RedundancyScheme message;

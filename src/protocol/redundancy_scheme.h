@@ -45,6 +45,8 @@ pb::RedundancyScheme encode_scheme(RedundancyScheme scheme);
 // An empty `message` is one mirror. Fails with kInvalidArgument if a count is out of range.
 Result<RedundancyScheme> decode_scheme(const pb::RedundancyScheme& message);
 
+// Returns `scheme`, or kInvalidArgument unless it is erasure-coded and within the limits.
+Result<RedundancyScheme> check_erasure_coding(RedundancyScheme scheme);
 // Parses "K+M".
 Result<RedundancyScheme> parse_erasure_coding(std::string_view text);
 // Returns "K+M".

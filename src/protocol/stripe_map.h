@@ -15,6 +15,7 @@ struct ReplicaPlacement {
   uint32_t shard_index = 0;
 
   [[nodiscard]] bool is_writable() const { return state != pb::REPLICA_RETIRED; }
+  [[nodiscard]] bool is_in_sync() const { return state == pb::REPLICA_IN_SYNC; }
   bool operator==(const ReplicaPlacement&) const = default;
 };
 

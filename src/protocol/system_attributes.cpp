@@ -8,6 +8,7 @@
 #include <cstdint>
 
 #include "common/units.h"
+#include "protocol/striping_options.h"
 
 namespace leasefs {
 namespace {
@@ -52,15 +53,19 @@ std::string format_compression(pb::Compression compression) {
 }
 
 std::string format_striping(const pb::StripingOptions& striping) {
-  return fmt::format("stripe_unit={} stripe_count={} mirrors={} compression={}",
+  const std::string redundancy =
+      striping.has_erasure_coding()
+          ? "erasure_coding=" + format_erasure_coding(get_scheme(striping))
+          : "mirrors=" + format_number(striping.mirror_count());
+  return fmt::format("stripe_unit={} stripe_count={} {} compression={}",
                      format_number(striping.stripe_unit()), format_number(striping.stripe_count()),
-                     format_number(striping.mirror_count()),
-                     format_compression(striping.compression()));
+                     redundancy, format_compression(striping.compression()));
 }
 
 Result<pb::StripingOptions> apply_striping_text(pb::StripingOptions striping,
                                                 std::string_view text) {
   const std::string lower_text = absl::AsciiStrToLower(std::string(text));
+  pb::StripingOptions redundancy;
   for (const auto item :
        absl::StrSplit(lower_text, absl::ByAnyChar(", \t\r\n"), absl::SkipEmpty())) {
     const auto [key, value] =
@@ -70,17 +75,29 @@ Result<pb::StripingOptions> apply_striping_text(pb::StripingOptions striping,
       striping.set_compression(compression);
       continue;
     }
+    if (key == "erasure_coding") {
+      striping.clear_erasure_coding();
+      if (value == kDefaultValue) continue;
+      ASSIGN_OR_RETURN(const RedundancyScheme scheme, parse_erasure_coding(value));
+      *redundancy.mutable_erasure_coding() = encode_scheme(scheme);
+      continue;
+    }
     if (key != "stripe_unit" && key != "stripe_count" && key != "mirrors") {
-      return make_error(ErrorCode::kInvalidArgument,
-                        R"("{}" is not stripe_unit, stripe_count, mirrors or compression)",
-                        absl::CHexEscape(key));
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          R"("{}" is not stripe_unit, stripe_count, mirrors, erasure_coding or compression)",
+          absl::CHexEscape(key));
     }
     ASSIGN_OR_RETURN(const uint32_t number, parse_number(key, value));
     if (key == "stripe_unit") striping.set_stripe_unit(number);
     if (key == "stripe_count") striping.set_stripe_count(number);
-    if (key == "mirrors") striping.set_mirror_count(number);
+    if (key == "mirrors") {
+      striping.clear_mirror_count();
+      redundancy.set_mirror_count(number);
+    }
   }
-  return striping;
+  RETURN_IF_ERROR(check_redundancy_options(redundancy));
+  return merge_striping(std::move(striping), redundancy);
 }
 
 }  // namespace leasefs

@@ -43,6 +43,7 @@ inline constexpr std::string_view kDirectoryPageAttributePrefix = "system.leasef
 inline constexpr const char* kTrashCommandAttribute = "system.leasefs.trash_command";
 
 // Returns text such as "stripe_unit=4194304 stripe_count=default mirrors=3 compression=never".
+// With erasure coding it has a setting such as "erasure_coding=8+2" in place of mirrors.
 std::string format_striping(const pb::StripingOptions& striping);
 // Returns `striping` with the settings that `text` names. White space or commas separate them.
 Result<pb::StripingOptions> apply_striping_text(pb::StripingOptions striping,

@@ -1,18 +1,14 @@
 #include "metadata/layout/commit_service.h"
 
-#include <absl/strings/str_join.h>
-
 #include <algorithm>
 
 #include "metadata/namespace/inode_records.h"
+#include "metadata/placement/commit_rule.h"
 #include "metadata/quota/quota_grants.h"
-#include "metadata/servers/lost_stripe.h"
 
 namespace leasefs::metadata {
 namespace {
 
-// After this wait for a repair, the client is told the reason and retries.
-constexpr Duration kRedundancyTimeout = 2s;
 // After a takeover, every server comes up while thousands of commits wait. They share one check.
 constexpr Duration kRecheckDelay = 20ms;
 
@@ -143,65 +139,9 @@ bool CommitService::check_acknowledgements(const File& file,
 
 Status CommitService::check_redundancy(const File& file,
                                        const pb::LayoutCommit::Request& request) const {
-  for (uint32_t index : request.stripes()) {
-    const StripePlacement& stripe = file.placement.stripes[index];
-    const uint32_t count = servers_.count_available_replicas(stripe);
-    if (count >= file.mirror_count) continue;
-    auto refusal =
-        make_error(ErrorCode::kRetryLater,
-                   "stripe {} of file {} has {} of {} replicas in sync and up ({}); each needs a "
-                   "data server with room in its own failure domain",
-                   index, file.id, count, file.mirror_count, describe_replicas(stripe));
-    refusal.value().is_progressing = is_repair_progressing(stripe);
-    if (!refusal.value().is_progressing && is_repair_blocked_by_space(stripe)) {
-      refusal.value().code = ErrorCode::kNoSpace;
-    } else if (!refusal.value().is_progressing && may_be_lost(servers_, stripe)) {
-      return make_error(ErrorCode::kCorrupt,
-                        "no replica of stripe {} of file {} has its committed data ({}); remove "
-                        "the file, and write it again",
-                        index, file.id, describe_replicas(stripe));
-    }
-    return refusal;
-  }
+  for (uint32_t index : request.stripes())
+    RETURN_IF_ERROR(check_commit_quorum(term_, servers_, file, index));
   return {};
-}
-
-// A server that is down may return and complete the stripe, so its absence is no lack of space.
-bool CommitService::is_repair_blocked_by_space(const StripePlacement& stripe) const {
-  const auto is_up = [&](const ReplicaPlacement& replica) {
-    return servers_.get_server(replica.server_id).is_up();
-  };
-  // A full source blocks a copy too: it cannot store the records that it needs to be current.
-  const auto is_full = [&](const ReplicaPlacement& replica) {
-    return servers_.get_server(replica.server_id).report.is_full();
-  };
-  return std::ranges::count(stripe.replicas, pb::REPLICA_SYNCING, &ReplicaPlacement::state) > 0 &&
-         std::ranges::all_of(stripe.replicas, is_up) &&
-         std::ranges::any_of(stripe.replicas, is_full) && !servers_.is_any_server_expected_back();
-}
-
-// The copy of this stripe may be queued behind the ones that advance. A target whose disk is
-// saturated may be down and yet copy.
-bool CommitService::is_repair_progressing(const StripePlacement& stripe) const {
-  const LocalTime now = term_.runtime.get_time();
-  return std::ranges::any_of(stripe.replicas, [&](const ReplicaPlacement& target) {
-    const auto is_source = [&](const ReplicaPlacement& replica) {
-      return &replica != &target && servers_.get_server(replica.server_id).is_up();
-    };
-    return target.state == pb::REPLICA_SYNCING &&
-           now - servers_.get_server(target.server_id).last_copy_time < 2 * kRedundancyTimeout &&
-           std::ranges::any_of(stripe.replicas, is_source);
-  });
-}
-
-std::string CommitService::describe_replicas(const StripePlacement& stripe) const {
-  return absl::StrJoin(stripe.replicas, ", ", [&](std::string* text, ReplicaPlacement replica) {
-    std::string_view condition = "is in sync";
-    if (replica.state == pb::REPLICA_SYNCING) condition = "is syncing";
-    if (replica.state == pb::REPLICA_RETIRED) condition = "is retired";
-    if (!servers_.get_server(replica.server_id).is_up()) condition = "is down";
-    *text += fmt::format("{} {}", term_.state.get_server(replica.server_id).name(), condition);
-  });
 }
 
 void CommitService::write_commit(const Caller& caller, const Layout& layout,

@@ -22,13 +22,9 @@ class CommitService {
   // its current incarnation. Otherwise adds the servers that have not to `reply`.
   bool check_acknowledgements(const File& file, const pb::LayoutCommit::Request& request,
                               pb::LayoutCommit::Reply& reply) const;
-  // Fails with kRetryLater and the reason if a listed stripe lacks a full set of replicas.
+  // Applies check_commit_quorum() to each listed stripe.
   [[nodiscard]] Status check_redundancy(const File& file,
                                         const pb::LayoutCommit::Request& request) const;
-  // True if a server that has a syncing replica of `stripe`, and a source for it, is copying.
-  [[nodiscard]] bool is_repair_progressing(const StripePlacement& stripe) const;
-  [[nodiscard]] bool is_repair_blocked_by_space(const StripePlacement& stripe) const;
-  [[nodiscard]] std::string describe_replicas(const StripePlacement& stripe) const;
   void write_commit(const Caller& caller, const Layout& layout,
                     const pb::LayoutCommit::Request& request);
   pb::LayoutCommit::Reply make_reply(const pb::LayoutCommit::Request& request, const Caller& caller,

@@ -33,6 +33,11 @@ void LayoutEncoder::build_state(const Layout& layout) {
   ticket_.set_expiry(expiry);
   ticket_.set_stripe_unit(file.placement.stripe_unit);
   ticket_.set_stripe_count(file.stripes.size());
+  if (file.placement.scheme.is_erasure_coded()) {
+    *ticket_.mutable_scheme() = encode_scheme(file.placement.scheme);
+  } else {
+    ticket_.clear_scheme();
+  }
   ticket_.set_may_read(layout.may_read);
   ticket_.set_may_write(layout.may_write);
   if (segments_ != layout.segments) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/backoff.h"
+#include "metadata/placement/commit_rule.h"
 #include "protocol/layout.pb.h"
 
 namespace leasefs::metadata {
@@ -154,7 +155,7 @@ void Recalls::finish_complied_recalls(LayoutId layout_id) {
 void Recalls::extend_deadlines_if_degraded(LayoutId layout_id) {
   const File& file = term_.state.files.at(term_.state.layouts.at(layout_id).file_id);
   if (std::ranges::all_of(file.placement.stripes, [&](const StripePlacement& stripe) {
-        return servers_.count_available_replicas(stripe) >= file.mirror_count;
+        return has_commit_quorum(servers_, file, stripe);
       })) {
     return;
   }

@@ -5,6 +5,7 @@
 #include "metadata/namespace/metadata_space.h"
 #include "metadata/namespace/permissions.h"
 #include "metadata/quota/quota_checks.h"
+#include "protocol/striping_options.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -44,8 +45,7 @@ Status check_node_type(const pb::Credentials& credentials, const pb::MakeNode::R
 pb::StripingOptions inherit_striping(const Inode& directory, const pb::StripingOptions& requested) {
   pb::StripingOptions striping = directory.attributes.striping();
   if (requested.size_hint() != 0) striping.clear_stripe_count();
-  striping.MergeFrom(requested);
-  return striping;
+  return merge_striping(std::move(striping), requested);
 }
 
 uint64_t estimate_freed_bytes(Term& term, ServerId server_id) {
@@ -56,7 +56,7 @@ uint64_t estimate_freed_bytes(Term& term, ServerId server_id) {
 // A placement outlasts the free space that was reported before a removal. Full servers are no
 // candidates, so this fails with kRetryLater if one is about to free half of the candidates' mean
 // free space, or anything while they have too few failure domains.
-Status add_freed_bytes(Term& term, const DataServers& servers, uint32_t mirror_count,
+Status add_freed_bytes(Term& term, const DataServers& servers, uint32_t replica_count,
                        std::span<Candidate> candidates) {
   uint64_t reported_bytes = 0;
   for (Candidate& candidate : candidates) {
@@ -65,7 +65,7 @@ Status add_freed_bytes(Term& term, const DataServers& servers, uint32_t mirror_c
   }
   if (candidates.size() == servers.get_servers().size()) return {};
   const uint64_t min_awaited_bytes =
-      count_domains(candidates) < mirror_count ? 0 : reported_bytes / candidates.size() / 2;
+      count_domains(candidates) < replica_count ? 0 : reported_bytes / candidates.size() / 2;
   for (const RegisteredServer& server : servers.get_servers()) {
     if (!server.is_up() || !server.report.is_full()) continue;
     const stored::Server& stored = term.state.get_server(server.id);
@@ -77,52 +77,72 @@ Status add_freed_bytes(Term& term, const DataServers& servers, uint32_t mirror_c
   return {};
 }
 
+// Every shard index needs a server. Those that are down get retired shards.
+std::vector<Candidate> add_absent_servers(const Term& term, const DataServers& servers) {
+  std::vector<Candidate> candidates = servers.get_candidates();
+  for (const RegisteredServer& server : servers.get_servers()) {
+    if (server.is_up() || term.state.get_server(server.id).is_draining()) continue;
+    candidates.push_back({.server_id = server.id,
+                          .domain_index = server.domain_index,
+                          .free_bytes = term.space_ledger.get_placeable_bytes(server.id)});
+  }
+  return candidates;
+}
+
+void retire_absent_shards(const DataServers& servers, Placement& placement) {
+  for (const RegisteredServer& server : servers.get_servers()) {
+    if (server.is_up()) continue;
+    for (const uint32_t stripe : placement.stripes.find_stripes(server.id)) {
+      auto& replicas = placement.stripes.edit_stripe(stripe).replicas;
+      if (std::ranges::count_if(replicas, &ReplicaPlacement::is_writable) <=
+          placement.scheme.get_commit_count()) {
+        continue;
+      }
+      std::ranges::find(replicas, server.id, &ReplicaPlacement::server_id)->state =
+          pb::REPLICA_RETIRED;
+    }
+  }
+}
+
 Status place_file(Term& term, const DataServers& servers, pb::StripingOptions striping,
                   stored::File& file) {
   if (servers.is_awaiting_registrations()) {
     return make_error(ErrorCode::kRetryLater, "{} data servers have yet to register",
                       servers.count_servers(Health::kConnecting));
   }
-  if (striping.stripe_unit() == 0) striping.set_stripe_unit(term.options.stripe_unit);
-  if (striping.mirror_count() == 0) striping.set_mirror_count(term.options.mirror_count);
-  std::vector<Candidate> candidates = servers.get_candidates();
-  RETURN_IF_ERROR(add_freed_bytes(term, servers, striping.mirror_count(), candidates));
-  if (count_domains(candidates) < striping.mirror_count()) {
-    RETURN_IF_ERROR(check_domain_count(term.state, servers, striping.mirror_count()));
+  striping = apply_default_striping(std::move(striping), term.options.mirror_count,
+                                    term.options.stripe_unit);
+  const RedundancyScheme scheme = get_scheme(striping);
+  if (scheme.is_erasure_coded()) RETURN_IF_ERROR(servers.check_scheme(scheme));
+  std::vector<Candidate> candidates = split_domains(servers.get_candidates(), scheme);
+  RETURN_IF_ERROR(add_freed_bytes(term, servers, scheme.get_replica_count(), candidates));
+  if (const size_t count = count_domains(candidates); count < scheme.get_replica_count()) {
+    RETURN_IF_ERROR(servers.check_scheme(scheme));
     const size_t full_count = std::ranges::count_if(servers.get_servers(), [](const auto& server) {
       return server.is_up() && server.report.is_full();
     });
     if (full_count > 0) {
-      return make_error(ErrorCode::kNoSpace,
-                        "{} data servers are full; {} failure domains have room for the {} mirrors",
-                        full_count, count_domains(candidates), striping.mirror_count());
+      return make_error(
+          ErrorCode::kNoSpace, "{} data servers are full; {} failure domains have room for the {}",
+          full_count, count_domains(servers.get_candidates()), describe_scheme(scheme));
     }
-    if (candidates.empty() || servers.count_servers(Health::kConnecting) > 0) {
-      return make_error(ErrorCode::kRetryLater, "{} data servers can take a file with {} mirrors",
-                        candidates.size(), striping.mirror_count());
+    if (count < (scheme.is_erasure_coded() ? scheme.get_commit_count() : 1) ||
+        servers.count_servers(Health::kConnecting) > 0) {
+      return make_error(ErrorCode::kRetryLater, "{} data servers can take a file with {}",
+                        candidates.size(), describe_scheme(scheme));
+    }
+    if (scheme.is_erasure_coded()) {
+      candidates = split_domains(add_absent_servers(term, servers), scheme);
     }
   }
-  file.set_mirror_count(striping.mirror_count());
-  *file.mutable_placement() = term.state.encode_stored_placement(
-      select_placement(term.runtime, term.ring_selector, std::move(candidates), striping));
+  Placement placement =
+      select_placement(term.runtime, term.ring_selector, std::move(candidates), striping);
+  if (scheme.is_erasure_coded()) retire_absent_shards(servers, placement);
+  *file.mutable_placement() = term.state.encode_stored_placement(placement);
   return {};
 }
 
 }  // namespace
-
-Status check_domain_count(const State& state, const DataServers& servers, uint32_t mirror_count) {
-  absl::btree_set<uint32_t> domain_indexes;
-  for (const RegisteredServer& server : servers.get_servers()) {
-    if (!state.get_server(server.id).is_draining()) domain_indexes.insert(server.domain_index);
-    if (domain_indexes.size() >= mirror_count) return {};
-  }
-  if (state.servers.empty()) return {};  // A new cluster.
-  return make_error(
-      ErrorCode::kNoSpace,
-      "{0} mirrors need {0} failure domains, but the data servers that are not "
-      "draining have {1}; add a data server, set `failure_domain`, or lower `mirrors`",
-      mirror_count, domain_indexes.size());
-}
 
 Status check_new_entry(const pb::Credentials& credentials, const ResolvedPath& path,
                        bool is_directory) {
@@ -150,8 +170,8 @@ Result<FileId> add_new_inode(stored::Record& record, Term& term, const DataServe
   RETURN_IF_ERROR(check_new_entry(credentials, path, S_ISDIR(mode)));
   RETURN_IF_ERROR(check_node_type(credentials, request));
   RETURN_IF_ERROR(check_metadata_space(term));
-  if (S_ISDIR(mode) && request.striping().mirror_count() > 0) {
-    RETURN_IF_ERROR(check_domain_count(term.state, servers, request.striping().mirror_count()));
+  if (S_ISDIR(mode) && has_scheme(request.striping())) {
+    RETURN_IF_ERROR(servers.check_scheme(get_scheme(request.striping())));
   }
 
   stored::CreateInode& creation = *record.add_mutations()->mutable_create_inode();
@@ -173,10 +193,10 @@ Result<FileId> add_new_inode(stored::Record& record, Term& term, const DataServe
 }
 
 // A draining server is no target, but the replicas that it still has allow commits.
-Status check_mirror_count(const State& state, const DataServers& servers, const File& file) {
-  Status status = check_domain_count(state, servers, file.mirror_count);
+Status check_mirror_count(const State& /*state*/, const DataServers& servers, const File& file) {
+  Status status = servers.check_scheme(file.placement.scheme);
   const auto lacks_replica = [&](const StripePlacement& stripe) {
-    return stripe.replicas.size() < file.mirror_count;
+    return stripe.replicas.size() < file.get_replica_count();
   };
   return !status && std::ranges::any_of(file.placement.stripes, lacks_replica) ? status : Status();
 }

@@ -18,8 +18,6 @@ Result<FileId> add_new_inode(stored::Record& record, Term& term, const DataServe
                              const pb::Credentials& credentials, const ResolvedPath& path,
                              const pb::MakeNode::Request& request);
 
-// A commit waits for a server that is down, but would wait in vain for one that does not exist.
-Status check_domain_count(const State& state, const DataServers& servers, uint32_t mirror_count);
 // Fails if no write to `file` could commit, because its mirrors outnumber the failure domains.
 Status check_mirror_count(const State& state, const DataServers& servers, const File& file);
 

@@ -7,6 +7,7 @@
 #include "metadata/namespace/incomplete_file_service.h"
 #include "metadata/namespace/inode_records.h"
 #include "metadata/namespace/permissions.h"
+#include "protocol/striping_options.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -17,18 +18,16 @@ pb::StripingOptions get_striping(const State& state, const Inode& inode) {
   pb::StripingOptions striping;
   striping.set_stripe_unit(file.placement.stripe_unit);
   striping.set_stripe_count(file.placement.stripes.size());
-  striping.set_mirror_count(file.mirror_count);
+  set_scheme(striping, file.placement.scheme);
   striping.set_compression(std::max(file.placement.compression, pb::COMPRESSION_AUTO));
   return striping;
 }
 
 pb::StripingOptions apply_defaults(const MetadataServerOptions& options,
                                    const pb::StripingOptions& striping) {
-  pb::StripingOptions effective;
-  effective.set_stripe_unit(options.stripe_unit);
-  effective.set_mirror_count(options.mirror_count);
-  effective.set_compression(pb::COMPRESSION_AUTO);
-  effective.MergeFrom(striping);
+  pb::StripingOptions effective =
+      apply_default_striping(striping, options.mirror_count, options.stripe_unit);
+  effective.set_compression(std::max(striping.compression(), pb::COMPRESSION_AUTO));
   return effective;
 }
 
@@ -60,7 +59,7 @@ Result<std::string> read_system_attribute(const Term& term, const Inode& inode,
 }
 
 Result<stored::Attributes> change_system_attribute(
-    const State& state, const DataServers& servers, const pb::Credentials& credentials,
+    const State& /*state*/, const DataServers& servers, const pb::Credentials& credentials,
     const Inode& inode, const pb::SetExtendedAttribute::Request& request) {
   if (request.name() != kStripingAttribute && request.name() != kRequireCompleteAttribute) {
     return make_error(ErrorCode::kNotPermitted, "\"{}\" is read-only", request.name());
@@ -88,8 +87,9 @@ Result<stored::Attributes> change_system_attribute(
     ASSIGN_OR_RETURN(striping, apply_striping_text(attributes.striping(), request.value()));
   }
   RETURN_IF_ERROR(check_striping(striping));
-  if (striping.mirror_count() != attributes.striping().mirror_count()) {
-    RETURN_IF_ERROR(check_domain_count(state, servers, striping.mirror_count()));
+  if (has_scheme(striping) && (!has_scheme(attributes.striping()) ||
+                               get_scheme(striping) != get_scheme(attributes.striping()))) {
+    RETURN_IF_ERROR(servers.check_scheme(get_scheme(striping)));
   }
   *attributes.mutable_striping() = striping;
   return attributes;

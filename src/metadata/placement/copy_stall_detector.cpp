@@ -30,7 +30,7 @@ Duration CopyStallDetector::get_stall_timeout(const File& file,
                                               const StripePlacement& stripe) const {
   const uint64_t rate_limit = term_.state.settings.copy_bytes_per_second();
   if (rate_limit == 0 || !file.writer_ids.empty() ||
-      servers_.count_available_replicas(stripe) < file.mirror_count) {
+      servers_.count_available_replicas(file, stripe) < file.get_replica_count()) {
     return kStallTimeout;
   }
   return kStallTimeout + std::chrono::seconds(rpc::kMaxPayloadSize / rate_limit);
@@ -44,7 +44,7 @@ std::map<ServerId, Duration> CopyStallDetector::list_idle_targets(const File& fi
   };
   std::map<ServerId, Duration> timeouts;
   for (const auto& [index, stripe] : file.placement.stripes.get_explicit_stripes()) {
-    if (std::ranges::none_of(stripe.replicas, is_source)) continue;
+    if (!has_enough_sources(file.placement.scheme, stripe.replicas, is_source)) continue;
     for (const ReplicaPlacement& replica : stripe.replicas) {
       const RegisteredServer& server = servers_.get_server(replica.server_id);
       if (replica.state == pb::REPLICA_SYNCING && server.is_up() &&

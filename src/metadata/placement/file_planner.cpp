@@ -100,7 +100,7 @@ void FilePlanner::count_copies(CopyCounts& counts) const {
 
 StripeList FilePlanner::list_relevant_stripes() const {
   if (!options_.is_written) return list_used_stripes(file_);
-  if (file_.stripes.size() * file_.mirror_count <= servers_.get_servers().size()) {
+  if (file_.stripes.size() * scheme_.get_replica_count() <= servers_.get_servers().size()) {
     return list_all_stripes(file_.stripes.size());
   }
   std::vector<ServerId> unhealthy_ids;
@@ -198,14 +198,16 @@ bool FilePlanner::is_regular(uint32_t stripe) const {
   const auto is_healthy = [&](ServerId id) {
     return get_availability(stripe, id) == ServerAvailability::kHealthy;
   };
-  return placement.replicas.size() == file_.mirror_count &&
-         term_.state.replicas.count_mirrors(placement, is_healthy) == file_.mirror_count;
+  return placement.replicas.size() == scheme_.get_replica_count() &&
+         term_.state.replicas.count_set_members(scheme_, placement.replicas, is_healthy) ==
+             scheme_.get_replica_count();
 }
 
 bool FilePlanner::is_being_repaired(uint32_t stripe) const {
   const StripePlacement placement = file_.placement.stripes[stripe];
-  const uint32_t available_count = servers_.count_available_replicas(placement);
-  return available_count > 0 && available_count < file_.mirror_count &&
+  const uint32_t available_count = servers_.count_available_replicas(file_, placement);
+  return available_count >= scheme_.data_shard_count &&
+         available_count < scheme_.get_replica_count() &&
          std::ranges::any_of(
              placement.replicas,
              [&](const ReplicaPlacement& replica) {
@@ -220,32 +222,51 @@ bool FilePlanner::is_move_voluntary(uint32_t stripe) const {
     return availability == ServerAvailability::kHealthy ||
            availability == ServerAvailability::kLeaving;
   };
-  return term_.state.replicas.count_mirrors(file_.placement.stripes[stripe], is_intact) >=
-         file_.mirror_count;
+  return term_.state.replicas.count_set_members(scheme_, file_.placement.stripes[stripe].replicas,
+                                                is_intact) >= scheme_.get_replica_count();
 }
 
 bool FilePlanner::needs_source(uint32_t stripe) const {
   const StripeContent content = get_stripe_content(file_, stripe);
   if (content != StripeContent::kUncommitted) return content == StripeContent::kCommitted;
   const StripePlacement placement = file_.placement.stripes[stripe];
-  return !std::ranges::all_of(placement.replicas, [&](const ReplicaPlacement& replica) {
-    return term_.state.get_server(replica.server_id).is_removed();
+  return has_enough_sources(scheme_, placement.replicas, [&](const ReplicaPlacement& replica) {
+    return !term_.state.get_server(replica.server_id).is_removed();
   });
 }
 
 bool FilePlanner::is_move_for_space(uint32_t stripe) const {
-  bool has_full_server = false;
   for (const ReplicaPlacement& replica : file_.placement.stripes[stripe].replicas) {
     const RegisteredServer& server = servers_.get_server(replica.server_id);
     if (!server.is_up() || tracker_.has_failed(file_.id, stripe, server.id)) return false;
-    has_full_server |=
-        server.report.is_full() || term_.space_ledger.is_short(server.id, term_.get_time());
   }
-  return has_full_server;
+  return has_full_server(stripe);
+}
+
+bool FilePlanner::has_full_server(uint32_t stripe) const {
+  return std::ranges::any_of(
+      file_.placement.stripes[stripe].replicas, [&](const ReplicaPlacement& replica) {
+        const RegisteredServer& server = servers_.get_server(replica.server_id);
+        return server.is_up() && (server.report.is_full() ||
+                                  term_.space_ledger.is_short(server.id, term_.get_time()));
+      });
+}
+
+// Shards have no merge. They sync again in turn, while their servers have may_lack_batches.
+bool FilePlanner::retains_sources(uint32_t stripe) const {
+  if (tracker_.may_have_missed_batches(file_, stripe)) return true;
+  return scheme_.is_erasure_coded() && !file_.writer_ids.empty() &&
+         std::ranges::any_of(file_.placement.stripes[stripe].replicas,
+                             [&](const ReplicaPlacement& replica) {
+                               return replica.is_writable() &&
+                                      term_.state.get_server(replica.server_id).may_lack_batches();
+                             });
 }
 
 bool FilePlanner::is_stripe_pending(uint32_t stripe, const StripePlacement& placement) const {
-  if (needs_source(stripe) || servers_.count_available_replicas(placement) > 0) return false;
+  if (needs_source(stripe) ||
+      servers_.count_available_replicas(file_, placement) >= scheme_.data_shard_count)
+    return false;
   return std::ranges::any_of(placement.replicas, [&](const ReplicaPlacement& replica) {
     const RegisteredServer& server = servers_.get_server(replica.server_id);
     return server.health == Health::kConnecting ||
@@ -261,20 +282,22 @@ bool FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
     return !server.has_empty_disk && !server.is_rejoining && !server.report.is_full() &&
            get_availability(stripe, id) == ServerAvailability::kHealthy;
   };
-  const auto find_stripe_target = [&](const StripePlacement& placement,
-                                      std::span<const uint32_t> excluded_domains) {
-    return find_target(stripe, placement, excluded_domains);
-  };
   StripePlacement placement = file_.placement.stripes[stripe];
+  const auto find_stripe_target = [&](uint32_t shard_index, const FullSetBuilder& set) {
+    return find_target(stripe, placement, shard_index, set);
+  };
   std::vector<ServerId> retained_ids;
-  if (tracker_.may_have_missed_batches(file_, stripe)) {
+  if (retains_sources(stripe)) {
     for (const ReplicaPlacement& replica : placement.replicas) {
       const ServerId id = replica.server_id;
       if (!term_.state.get_server(id).is_draining()) retained_ids.push_back(id);
     }
   }
   const StripePlan result =
-      plan_stripe({.mirror_count = file_.mirror_count,
+      plan_stripe({.scheme = scheme_,
+                   .postpones_repair = options_.postpones_repairs && !is_move_voluntary(stripe) &&
+                                       !has_full_server(stripe),
+                   .has_full_server = has_full_server(stripe),
                    .is_empty = get_stripe_content(file_, stripe) == StripeContent::kNothing,
                    .needs_source = needs_source(stripe),
                    .may_start_move = options_.may_start_moves,
@@ -334,8 +357,8 @@ uint64_t FilePlanner::estimate_copy_bytes(uint32_t stripe) const {
   uint64_t bytes = estimate_replica_bytes(file_, stripe);
   if (bytes > 0 && file_.allocation.hole_bytes > 0) {
     // The data of a sparse file may lie in few stripes.
-    bytes = std::max(
-        bytes, file_.allocation.get_stored_bytes(file_.size) / file_.stripes.get_entries().size());
+    bytes = std::max(bytes, file_.allocation.get_stored_bytes(file_.size) /
+                                file_.stripes.get_entries().size() / scheme_.data_shard_count);
   }
   return std::max(std::min(max_bytes, bytes),
                   term_.space_ledger.get_replica_bytes(file_.id, stripe));
@@ -372,7 +395,7 @@ bool FilePlanner::fits_move_budget(ServerId server_id, CopyAmount amount) {
 }
 
 std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePlacement& placement,
-                                                 std::span<const uint32_t> excluded_domains) {
+                                                 uint32_t shard_index, const FullSetBuilder& set) {
   const uint64_t needed_bytes = estimate_copy_bytes(stripe);
   has_refused_for_size_ = false;
   recall_server_ids_.clear();
@@ -381,7 +404,7 @@ std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePl
   const bool is_for_space = is_move_for_space(stripe);
   // Another target would not improve the balance, so the rebalance would never end.
   const bool is_target_fixed =
-      move != nullptr && is_voluntary && placement.replicas.size() == file_.mirror_count &&
+      move != nullptr && is_voluntary && placement.replicas.size() == scheme_.get_replica_count() &&
       std::ranges::none_of(placement.replicas, [&](const ReplicaPlacement& replica) {
         return term_.state.get_server(replica.server_id).is_draining();
       });
@@ -430,8 +453,11 @@ std::optional<ServerId> FilePlanner::find_target(uint32_t stripe, const StripePl
                                     (move != nullptr && move->target_id == candidate.server_id) ||
                                     (space != nullptr && space->has_spare(candidate.server_id));
           if (is_first_choice && (!is_preferred || candidate.is_suspected)) return false;
-          if (replica != nullptr && replica->is_writable()) return false;
-          return std::ranges::count(excluded_domains, candidate.domain_index) == 0 &&
+          if (replica != nullptr &&
+              (replica->is_writable() || replica->shard_index != shard_index)) {
+            return false;
+          }
+          return !set.is_domain_full(candidate.domain_index) &&
                  ((replica != nullptr && !is_for_space) || has_space(candidate)) &&
                  get_availability(stripe, candidate.server_id) == ServerAvailability::kHealthy;
         });

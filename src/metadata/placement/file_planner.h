@@ -56,6 +56,7 @@ class FilePlanner {
   struct Options {
     bool is_written = false;
     bool may_start_moves = false;
+    bool postpones_repairs = false;  // See StripePlanInput.
     // Returns the result of count_copies() for all files. Each new target is added to it.
     std::function<CopyCounts&()> get_total_copy_counts;
   };
@@ -82,13 +83,14 @@ class FilePlanner {
   [[nodiscard]] ServerAvailability get_server_availability(ServerId server_id) const;
   [[nodiscard]] ServerAvailability get_availability(uint32_t stripe, ServerId server_id) const;
   [[nodiscard]] bool is_regular(uint32_t stripe) const;
-  // True if the stripe lacks a mirror, and a copy is under way that will supply it.
+  // True if the stripe lacks a replica, and a copy is under way that will supply it.
   [[nodiscard]] bool is_being_repaired(uint32_t stripe) const;
   // True if the stripe needs a new replica only for a drain or a rebalance.
   [[nodiscard]] bool is_move_voluntary(uint32_t stripe) const;
   [[nodiscard]] bool needs_source(uint32_t stripe) const;
   // True if the stripe has a replica on a full server, and none that has failed.
   [[nodiscard]] bool is_move_for_space(uint32_t stripe) const;
+  [[nodiscard]] bool has_full_server(uint32_t stripe) const;
   // True for an in-sync replica on a full server, while another writable one is not up.
   [[nodiscard]] bool is_full_replica_kept(uint32_t stripe, ServerId server_id) const;
   // True for a syncing replica whose server has been down for repair_delay, while another replica
@@ -97,6 +99,8 @@ class FilePlanner {
   // True if a writer is about to use a replica that is down and has no data. It moves without a
   // copy, so even during an outage.
   [[nodiscard]] bool is_empty_replica_down(uint32_t stripe, ServerId server_id) const;
+  // True if a retired replica of the stripe may be needed for the batches of a writer.
+  [[nodiscard]] bool retains_sources(uint32_t stripe) const;
   // See FilePlan::pending_stripe.
   [[nodiscard]] bool is_stripe_pending(uint32_t stripe, const StripePlacement& placement) const;
   // Plans `stripes` in order, and moves those that stay unrepaired to the front.
@@ -111,12 +115,13 @@ class FilePlanner {
   // For a drain or rebalance. Adds to recall_server_ids_ if only grants prevent the move.
   bool fits_move_budget(ServerId server_id, CopyAmount amount);
   std::optional<ServerId> find_target(uint32_t stripe, const StripePlacement& placement,
-                                      std::span<const uint32_t> excluded_domains);
+                                      uint32_t shard_index, const FullSetBuilder& set);
 
   const Term& term_;
   const DataServers& servers_;
   const ReplicaTracker& tracker_;
   const File& file_;
+  const RedundancyScheme scheme_ = file_.placement.scheme;
   const PlacementHints& hints_;
   const Options options_;
   const LocalTime now_;

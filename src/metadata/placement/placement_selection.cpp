@@ -5,7 +5,9 @@
 #include <tuple>
 
 #include "metadata/placement/ring_selector.h"
+#include "metadata/placement/shard_groups.h"
 #include "metadata/placement/slot_allocation.h"
+#include "protocol/striping_options.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -20,7 +22,7 @@ constexpr size_t kMaxDiskRoundCount = 8;
 constexpr uint32_t kMaxExplicitStripeCount = 8;
 
 // Drops suspected and nearly full servers, unless too few failure domains would remain.
-void drop_poor_candidates(std::vector<Candidate>& candidates, uint32_t mirror_count) {
+void drop_poor_candidates(std::vector<Candidate>& candidates, RedundancyScheme scheme) {
   double total_free_bytes = 0;
   for (const Candidate& candidate : candidates) total_free_bytes += candidate.free_bytes;
   const double min_free_bytes = kMinFreeSpaceShare * total_free_bytes / candidates.size();
@@ -28,7 +30,7 @@ void drop_poor_candidates(std::vector<Candidate>& candidates, uint32_t mirror_co
   std::erase_if(preferred, [&](const Candidate& candidate) {
     return candidate.is_suspected || static_cast<double>(candidate.free_bytes) < min_free_bytes;
   });
-  if (count_domains(preferred) >= mirror_count) candidates = std::move(preferred);
+  if (count_domains(preferred) >= scheme.get_replica_count()) candidates = std::move(preferred);
 }
 
 // Further rounds help only while each replica of a failed server has its own source and target.
@@ -44,18 +46,18 @@ size_t count_rounds_for_disks(std::span<const Candidate> candidates, uint32_t mi
   return std::min((disk_count - 1) / (candidates.size() * mirror_count) + 1, kMaxDiskRoundCount);
 }
 
-uint32_t choose_stripe_count(const pb::StripingOptions& striping,
-                             std::span<const Candidate> candidates, size_t slot_count) {
+uint32_t count_mirrored_stripes(std::span<const Candidate> candidates, uint32_t mirror_count,
+                                size_t slot_count) {
+  const size_t round_count = std::min(std::max(count_rounds(candidates.size(), mirror_count),
+                                               count_rounds_for_disks(candidates, mirror_count)),
+                                      kMaxStripeCount / slot_count);
+  return round_count > 0 ? round_count * slot_count : kMaxStripeCount;
+}
+
+uint32_t choose_stripe_count(const pb::StripingOptions& striping, uint64_t default_count) {
   if (striping.stripe_count() != 0) return striping.stripe_count();
-  const size_t round_count =
-      std::min(std::max(count_rounds(candidates.size(), striping.mirror_count()),
-                        count_rounds_for_disks(candidates, striping.mirror_count())),
-               kMaxStripeCount / slot_count);
-  uint64_t count = round_count > 0 ? round_count * slot_count : kMaxStripeCount;
-  if (striping.size_hint() != 0) {
-    count = std::min(count, (striping.size_hint() - 1) / striping.stripe_unit() + 1);
-  }
-  return count;
+  if (striping.size_hint() == 0) return default_count;
+  return std::min(default_count, (striping.size_hint() - 1) / striping.stripe_unit() + 1);
 }
 
 StripeMap place_greedily(Runtime& runtime, std::vector<Candidate> candidates,
@@ -104,6 +106,7 @@ Status check_striping(const pb::StripingOptions& striping) {
     return make_error(ErrorCode::kInvalidArgument, "mirror_count {} exceeds {}",
                       striping.mirror_count(), kMaxMirrorCount);
   }
+  RETURN_IF_ERROR(check_redundancy_options(striping));
   if (!pb::Compression_IsValid(striping.compression())) {
     return make_error(ErrorCode::kInvalidArgument, "compression {} is outside 0 to {}",
                       static_cast<int>(striping.compression()),
@@ -134,29 +137,41 @@ Candidate* select_target(Runtime& runtime, std::span<Candidate> candidates,
   return target;
 }
 
-void count_default_replicas(std::vector<Candidate>& candidates, uint32_t mirror_count) {
-  drop_poor_candidates(candidates, mirror_count);
-  const std::vector<uint32_t> slot_counts = allocate_slots(candidates, mirror_count);
+void count_default_replicas(std::vector<Candidate>& candidates, RedundancyScheme scheme) {
+  drop_poor_candidates(candidates, scheme);
+  const uint32_t replica_count = scheme.get_replica_count();
+  const std::vector<uint32_t> slot_counts = allocate_slots(candidates, replica_count);
   const uint32_t slot_count = std::reduce(slot_counts.begin(), slot_counts.end());
-  pb::StripingOptions striping;
-  striping.set_mirror_count(mirror_count);
-  const uint32_t round_count =
-      std::max(1U, choose_stripe_count(striping, candidates, slot_count) / slot_count);
+  const uint32_t count_per_slot =
+      scheme.is_erasure_coded()
+          ? count_group_rounds(candidates, slot_counts, scheme)
+          : replica_count *
+                std::max(
+                    1U, count_mirrored_stripes(candidates, replica_count, slot_count) / slot_count);
   for (size_t index = 0; index < candidates.size(); ++index) {
-    candidates[index].replica_count = slot_counts[index] * round_count * mirror_count;
+    candidates[index].replica_count = slot_counts[index] * count_per_slot;
   }
 }
 
 Placement select_placement(Runtime& runtime, RingSelector& rings, std::vector<Candidate> candidates,
                            const pb::StripingOptions& striping) {
-  drop_poor_candidates(candidates, striping.mirror_count());
+  const RedundancyScheme scheme = get_scheme(striping);
+  drop_poor_candidates(candidates, scheme);
+  Placement placement{.epoch = 1,
+                      .stripe_unit = striping.stripe_unit(),
+                      .compression = striping.compression(),
+                      .scheme = scheme};
   const uint32_t replica_count =
-      std::min<size_t>(striping.mirror_count(), count_domains(candidates));
-  const std::shared_ptr<const ServerRing> ring = rings.select_ring(candidates, replica_count);
-  const uint32_t stripe_count = choose_stripe_count(striping, candidates, ring->get_slot_count());
-  Placement placement{
-      .epoch = 1, .stripe_unit = striping.stripe_unit(), .compression = striping.compression()};
-  if (stripe_count <= kMaxExplicitStripeCount && stripe_count < ring->get_slot_count()) {
+      std::min<size_t>(scheme.get_replica_count(), count_domains(candidates));
+  const std::shared_ptr<const ServerRing> ring = rings.select_ring(
+      candidates,
+      scheme.is_erasure_coded() ? scheme : RedundancyScheme::create_mirrored(replica_count));
+  const uint32_t slot_count = ring->get_slot_count();
+  const uint32_t stripe_count = choose_stripe_count(
+      striping, ring->has_groups()
+                    ? slot_count / replica_count
+                    : count_mirrored_stripes(candidates, scheme.get_replica_count(), slot_count));
+  if (!ring->has_groups() && stripe_count <= kMaxExplicitStripeCount && stripe_count < slot_count) {
     placement.stripes = place_greedily(runtime, std::move(candidates), replica_count, stripe_count);
   } else {
     placement.stripes =

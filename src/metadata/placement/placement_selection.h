@@ -1,6 +1,7 @@
 // Chooses the servers of a new file, and the targets of replicas that move.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <optional>
@@ -37,6 +38,20 @@ struct Candidate {
 std::vector<uint32_t> count_domain_sizes(std::span<const Candidate> candidates);
 size_t count_domains(std::span<const Candidate> candidates);
 
+// Divides each failure domain into as many as it may hold replicas of one stripe, so that one
+// replica for each domain_index of the result respects that limit.
+template <typename Server>
+std::vector<Server> split_domains(std::vector<Server> servers, RedundancyScheme scheme) {
+  const uint32_t part_count = scheme.get_max_replicas_per_domain();
+  if (part_count == 1) return servers;
+  absl::flat_hash_map<uint32_t, uint32_t> sizes;
+  for (Server& server : servers) {
+    server.domain_index =
+        server.domain_index * part_count + sizes[server.domain_index]++ % part_count;
+  }
+  return servers;
+}
+
 // Fails with kInvalidArgument if a field that is not 0 is out of range.
 Status check_striping(const pb::StripingOptions& striping);
 
@@ -46,11 +61,12 @@ Candidate* select_target(Runtime& runtime, std::span<Candidate> candidates,
                          absl::FunctionRef<bool(const Candidate&)> is_eligible);
 
 // Sets the replica_count of each candidate to what a new file with the default stripe count gets,
-// and drops those that it avoids. `candidates` must have at least `mirror_count` domains.
-void count_default_replicas(std::vector<Candidate>& candidates, uint32_t mirror_count);
+// and drops those that it avoids. `candidates` must be from split_domains(), with a domain for each
+// replica.
+void count_default_replicas(std::vector<Candidate>& candidates, RedundancyScheme scheme);
 
-// Returns the placement of a new file. `candidates` must not be empty, and `striping` must have a
-// stripe_unit and a mirror_count. With too few failure domains, stripes have fewer replicas.
+// Returns the placement of a new file. `candidates` must be from split_domains(), and `striping`
+// from apply_default_striping(). With too few domains, stripes have fewer mirrors; shards need all.
 Placement select_placement(Runtime& runtime, RingSelector& rings, std::vector<Candidate> candidates,
                            const pb::StripingOptions& striping);
 

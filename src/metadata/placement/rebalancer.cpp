@@ -98,7 +98,7 @@ class Rebalancer::Balance {
     }
     // No server gets more than its share of one file, which would slow that file down. In a
     // small failure domain all servers exceed that share, so the source's count is a limit too.
-    const SlotShares& shares = get_slot_shares(file.mirror_count);
+    const SlotShares& shares = get_slot_shares(file.placement.scheme);
     const auto get_max_count = [&](ServerId id) {
       const size_t equal_count = (total_count + targets_.size() - 1) / targets_.size();
       return std::max(equal_count, total_count * shares.slot_counts[id - 1] / shares.total_count);
@@ -106,8 +106,8 @@ class Rebalancer::Balance {
     for (const auto& entry : file.stripes.get_entries()) {
       const uint32_t stripe = entry.index;
       const StripePlacement& placement = file.placement.stripes[stripe];
-      if (placement.replicas.size() != file.mirror_count ||
-          servers_.count_available_replicas(placement) != file.mirror_count) {
+      if (placement.replicas.size() != file.get_replica_count() ||
+          servers_.count_available_replicas(file, placement) != file.get_replica_count()) {
         continue;
       }
       const uint64_t estimated_bytes = estimate_replica_bytes(file, stripe);
@@ -118,8 +118,8 @@ class Rebalancer::Balance {
         bytes = std::min(bytes, servers_.get_server(replica.server_id).report.used_bytes());
       }
       const auto move =
-          find_move(placement, static_cast<double>(bytes), estimated_bytes - bytes,
-                    [&](ServerId source_id, ServerId target_id) {
+          find_move(file.placement.scheme, placement, static_cast<double>(bytes),
+                    estimated_bytes - bytes, [&](ServerId source_id, ServerId target_id) {
                       const size_t target_count = replica_counts[target_id];
                       return target_count < std::max(get_max_count(target_id),
                                                      replica_counts[source_id] - 1) &&
@@ -156,13 +156,14 @@ class Rebalancer::Balance {
 
   // Returns the shares of a new file if all targets were empty. Unlike those for the current free
   // space, they do not change with the moves.
-  const SlotShares& get_slot_shares(uint32_t mirror_count) {
-    const auto [entry, is_new] = slot_shares_.try_emplace(mirror_count);
+  const SlotShares& get_slot_shares(RedundancyScheme scheme) {
+    const auto [entry, is_new] = slot_shares_.try_emplace(scheme);
     SlotShares& shares = entry->second;
     if (!is_new) return shares;
     shares.slot_counts.resize(loads_.size());
-    if (count_domains(empty_targets_) < mirror_count) return shares;
-    const std::vector<uint32_t> slot_counts = allocate_slots(empty_targets_, mirror_count);
+    const std::vector<Candidate> targets = split_domains(empty_targets_, scheme);
+    if (count_domains(targets) < scheme.get_replica_count()) return shares;
+    const std::vector<uint32_t> slot_counts = allocate_slots(targets, scheme.get_replica_count());
     for (size_t index = 0; index < slot_counts.size(); ++index) {
       shares.slot_counts[empty_targets_[index].server_id - 1] = slot_counts[index];
     }
@@ -213,7 +214,8 @@ class Rebalancer::Balance {
 
   // Prefers the fullest mirror as the source, but only a mirror in the target's failure domain can
   // move there. `excess_bytes` is the part of the replica's estimate that `bytes` excludes.
-  [[nodiscard]] std::optional<PlacementHints::Move> find_move(const StripePlacement& stripe,
+  [[nodiscard]] std::optional<PlacementHints::Move> find_move(RedundancyScheme scheme,
+                                                              const StripePlacement& stripe,
                                                               double bytes, uint64_t excess_bytes,
                                                               SharePredicate is_below_share) const {
     auto sources = stripe.replicas;
@@ -222,31 +224,34 @@ class Rebalancer::Balance {
     });
     for (const ReplicaPlacement& source : sources) {
       if (const auto target_id =
-              find_target(stripe, source.server_id, bytes, excess_bytes, is_below_share)) {
+              find_target(scheme, stripe, source.server_id, bytes, excess_bytes, is_below_share)) {
         return PlacementHints::Move{source.server_id, *target_id};
       }
     }
     return std::nullopt;
   }
 
-  [[nodiscard]] std::optional<ServerId> find_target(const StripePlacement& stripe,
+  [[nodiscard]] std::optional<ServerId> find_target(RedundancyScheme scheme,
+                                                    const StripePlacement& stripe,
                                                     ServerId source_id, double bytes,
                                                     uint64_t excess_bytes,
                                                     SharePredicate is_below_share) const {
     const double limit = get_utilization(source_id, 0) / kMinImprovement;
+    FullSetBuilder others(scheme);
+    for (const auto& [id, state, shard_index] : stripe.replicas) {
+      if (id != source_id) others.add_replica(shard_index, servers_.get_server(id).domain_index);
+    }
     for (const auto& [utilization, target_id] : targets_) {
       if (utilization >= limit) break;
-      const uint32_t domain_index = servers_.get_server(target_id).domain_index;
-      const bool shares_domain =
-          std::ranges::any_of(stripe.replicas, [&](const ReplicaPlacement& replica) {
-            return replica.server_id != source_id &&
-                   servers_.get_server(replica.server_id).domain_index == domain_index;
-          });
+      if (others.is_domain_full(servers_.get_server(target_id).domain_index) ||
+          find_replica(stripe, target_id) != nullptr) {
+        continue;
+      }
       // In the next plan, `excess_bytes` raises the target's load up to its reported usage.
       const Usage& usage = usages_[target_id - 1];
       const auto extra_bytes = static_cast<double>(
           std::min(excess_bytes, subtract_saturating(usage.reported_bytes, usage.estimated_bytes)));
-      if (!shares_domain && get_utilization(target_id, bytes + extra_bytes) < limit &&
+      if (get_utilization(target_id, bytes + extra_bytes) < limit &&
           is_below_share(source_id, target_id)) {
         return target_id;
       }
@@ -262,8 +267,8 @@ class Rebalancer::Balance {
   std::vector<Usage> usages_;  // At the start of the plan.
   std::vector<double> loads_;
   std::vector<double> capacities_;
-  std::vector<Candidate> empty_targets_;        // With the capacity as free_bytes.
-  std::map<uint32_t, SlotShares> slot_shares_;  // By mirror count.
+  std::vector<Candidate> empty_targets_;  // With the capacity as free_bytes.
+  std::map<RedundancyScheme, SlotShares> slot_shares_;
   // Both by utilization.
   absl::btree_set<std::pair<double, ServerId>> targets_;
   absl::btree_set<std::pair<double, ServerId>> sources_;
@@ -384,8 +389,8 @@ bool Rebalancer::is_ready_to_plan() const {
     const File& file = term_.state.files.at(id);
     for (const auto& [index, stripe] : file.placement.stripes.get_explicit_stripes()) {
       if (std::ranges::count_if(stripe.replicas, &ReplicaPlacement::is_writable) >
-              file.mirror_count &&
-          servers_.count_available_replicas(stripe) >= file.mirror_count) {
+              file.get_replica_count() &&
+          servers_.count_available_replicas(file, stripe) >= file.get_replica_count()) {
         return false;
       }
     }

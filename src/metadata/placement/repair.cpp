@@ -44,13 +44,13 @@ CopyCost compute_copy_cost(const DataServers& servers, const File& file) {
                  servers.get_server(replica.server_id).is_up();
         });
     if (syncing_count == 0) continue;
-    const uint32_t available_count = servers.count_available_replicas(placement);
-    if (available_count == 0) continue;
+    const uint32_t available_count = servers.count_available_replicas(file, placement);
+    if (available_count < file.placement.scheme.data_shard_count) continue;
     const size_t stripe_cost =
         syncing_count *
         std::min(kMaxCopyCost, estimate_replica_bytes(file, stripe) / kBytesPerCopyCost + 1);
     cost.total += stripe_cost;
-    if (available_count < file.mirror_count) cost.urgent += stripe_cost;
+    if (available_count < file.get_replica_count()) cost.urgent += stripe_cost;
   }
   return cost;
 }
@@ -250,8 +250,18 @@ FilePlanner Repair::make_planner(const File& file, FilePlanner::Options options)
   return {term_, servers_, tracker_, file, hints != nullptr ? *hints : kNoHints, options};
 }
 
+bool Repair::should_postpone_repairs(const File& file) {
+  if (!file.placement.scheme.is_erasure_coded() || file.writer_ids.empty()) return false;
+  const LocalTime now = term_.runtime.get_time();
+  return now <
+         repair_deadlines_.try_emplace(file.id, now + term_.options.repair_delay).first->second;
+}
+
 FilePlan Repair::plan_file(const File& file, FilePlanner::Options options) {
+  options.postpones_repairs = should_postpone_repairs(file);
   std::optional<FilePlan> plan = make_planner(file, options).plan_file();
+  if (!plan || (is_file_regular(file) && plan->placement == file.placement))
+    repair_deadlines_.erase(file.id);
   if (plan && plan->placement != file.placement) {
     stored::Record record;
     stored::SetPlacement& change = *record.add_mutations()->mutable_set_placement();
@@ -300,7 +310,7 @@ void Repair::remove_finished_moves(const File& file) {
   PlacementHints* hints = find_value(hints_, file.id);
   if (hints == nullptr) return;
   std::erase_if(hints->moves, [&](const auto& entry) {
-    return file.placement.stripes[entry.first].replicas.size() <= file.mirror_count;
+    return file.placement.stripes[entry.first].replicas.size() <= file.get_replica_count();
   });
   if (count_syncing_replicas(file) > 0 || hints->sized_change_count != file.change_count) {
     hints->sized_change_count.reset();
@@ -364,9 +374,11 @@ Task<> Repair::plan_backlog() {
     remove_expired_rejections();
     absl::erase_if(recall_server_ids_,
                    [this](ServerId id) { return !servers_.get_server(id).is_up(); });
-    std::erase_if(move_deadlines_, [this](const auto& entry) {
-      return !term_.state.written_file_ids.contains(entry.first);
-    });
+    for (auto* deadlines : {&move_deadlines_, &repair_deadlines_}) {
+      std::erase_if(*deadlines, [this](const auto& entry) {
+        return !term_.state.written_file_ids.contains(entry.first);
+      });
+    }
 
     const ReplicaIndex& index = term_.state.replicas;
     has_drain_space_ = check_drain_space(term_, servers_).has_value();

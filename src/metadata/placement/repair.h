@@ -73,6 +73,9 @@ class Repair {
   // For every file that the client writes.
   void reject_domain(ClientId client_id, uint32_t domain_index);
   void reject_stalled_target(const File& file, ServerId server_id);
+  // True for repair_delay from the first call on, if `file` is erasure-coded and has writers. Every
+  // commit would wait for a new shard, whose server receives data_shard_count times its size.
+  bool should_postpone_repairs(const File& file);
   void plan_background_file(const File& file);
   void request_stored_sizes(const File& file, const absl::btree_set<ServerId>& server_ids);
   void remove_finished_moves(const File& file);
@@ -109,7 +112,8 @@ class Repair {
   CopyLoad all_copies_;
   // Of degraded stripes. Rate-limited moves do not count, so that they never delay a repair.
   CopyLoad urgent_copies_;
-  std::map<FileId, LocalTime> move_deadlines_;  // Of written files whose moves were postponed.
+  std::map<FileId, LocalTime> move_deadlines_;    // Of written files whose moves were postponed.
+  std::map<FileId, LocalTime> repair_deadlines_;  // Likewise for repairs.
 
   std::map<FileId, PlacementHints> hints_;
   // Counted on demand, at most once per backlog interval and change of a server.

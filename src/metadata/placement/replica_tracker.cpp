@@ -339,7 +339,10 @@ std::optional<pb::ReplicaState> ReplicaTracker::process_report(ServerId server_i
   if (file == nullptr || report.stripe() >= file->stripes.size()) return std::nullopt;
   const StripePlacement& stripe = file->placement.stripes[report.stripe()];
   const ReplicaPlacement* replica = find_replica(stripe, server_id);
-  if (replica == nullptr || !replica->is_writable()) return std::nullopt;
+  if (replica == nullptr || !replica->is_writable() ||
+      replica->shard_index != report.shard_index()) {
+    return std::nullopt;
+  }
   if (report.durable_version() > file->stripes[report.stripe()].version)
     adopt_version(report, server_id);
   const bool is_complete = !report.is_incomplete() && !report.has_failed();
@@ -361,7 +364,8 @@ std::optional<pb::ReplicaState> ReplicaTracker::process_report(ServerId server_i
   } else if (is_complete && report.epoch() >= stripe.changed_epoch && progress.sync_version &&
              report.durable_version() >= *progress.sync_version) {
     if (!was_complete) completing_file_ids_.insert(file->id);
-    if (may_have_missed_batches(*file, report.stripe()) &&
+    if (!file->placement.scheme.is_erasure_coded() &&
+        may_have_missed_batches(*file, report.stripe()) &&
         get_recovery(file->id, report.stripe()).unmerged_server_ids.contains(server_id)) {
       progress.complete_epoch = report.epoch();
       return std::nullopt;
@@ -437,14 +441,15 @@ void ReplicaTracker::record_sync(const File& file, uint32_t stripe, ServerId ser
                                   !has_restarted_under_writer(state, file, peer.server_id) ||
                                   has_synced(file.id, stripe, peer.server_id));
   };
-  const bool has_source = std::ranges::any_of(placement.replicas, has_all_batches);
+  const RedundancyScheme scheme = file.placement.scheme;
+  const bool has_source = has_enough_sources(scheme, placement.replicas, has_all_batches);
   // A copy round skips the peers that are down at its start, even if they are up at its report.
   const LocalTime start_time = get_progress(file.id, stripe, server_id).sync_start_time;
   const auto may_be_skipped = [&](const ReplicaPlacement& peer) {
     return servers_.get_server(peer.server_id).health_change_time > start_time;
   };
-  const bool has_copied_from_source = std::ranges::any_of(
-      placement.replicas,
+  const bool has_copied_from_source = has_enough_sources(
+      scheme, placement.replicas,
       [&](const ReplicaPlacement& peer) { return has_all_batches(peer) && !may_be_skipped(peer); });
   const stored::Server& server = state.get_server(server_id);
   // An ordinary restart needs no entry, which would cost one for each stripe of a wide file.
@@ -457,7 +462,10 @@ void ReplicaTracker::record_sync(const File& file, uint32_t stripe, ServerId ser
   StripeRecovery& recovery = recoveries_[file.id][stripe];
   recovery.last_writer_id = *file.writer_ids.rbegin();
   for (const ReplicaPlacement& peer : placement.replicas) {
-    if (peer.server_id != server_id && (is_available(peer) ? may_be_skipped(peer) : !has_source)) {
+    // The copy of a shard lists every peer that is up, in any state.
+    const bool is_listed = scheme.is_erasure_coded() ? servers_.get_server(peer.server_id).is_up()
+                                                     : is_available(peer);
+    if (peer.server_id != server_id && (is_listed ? may_be_skipped(peer) : !has_source)) {
       recovery.unmerged_server_ids.insert(peer.server_id);
     }
   }
@@ -465,12 +473,31 @@ void ReplicaTracker::record_sync(const File& file, uint32_t stripe, ServerId ser
 
 void ReplicaTracker::mark_unmerged_replicas(const File& file, uint32_t stripe,
                                             stored::Record& record) const {
-  if (!may_have_missed_batches(file, stripe)) return;
+  if (file.placement.scheme.is_erasure_coded() || !may_have_missed_batches(file, stripe)) return;
   for (const auto& [id, state, shard_index] : file.placement.stripes[stripe].replicas) {
     if (state == pb::REPLICA_IN_SYNC &&
         get_recovery(file.id, stripe).unmerged_server_ids.contains(id)) {
       add_state_change(record, file.id, stripe, id, pb::REPLICA_SYNCING);
     }
+  }
+}
+
+void ReplicaTracker::resync_shards(const File& file) {
+  for (auto& [index, recovery] : recoveries_.at(file.id)) {
+    const StripePlacement stripe = file.placement.stripes[index];
+    if (may_have_missed_batches(file, index)) {
+      // A running copy may skip an unmerged shard too, and would start this again.
+      const auto is_awaited = [&](const ReplicaPlacement& replica) {
+        return servers_.get_server(replica.server_id).is_up()
+                   ? replica.state == pb::REPLICA_SYNCING
+                   : recovery.unmerged_server_ids.contains(replica.server_id);
+      };
+      if (std::ranges::any_of(stripe.replicas, is_awaited)) continue;
+      for (const ReplicaPlacement& replica : stripe.replicas) {
+        if (replica.is_in_sync()) request_resync_(replica.server_id, file.id);
+      }
+    }
+    recovery.unmerged_server_ids.clear();
   }
 }
 
@@ -570,7 +597,9 @@ void ReplicaTracker::trim_file(const File& file) {
       version = std::min(version, get_progress(file.id, index, replica.server_id).durable_version);
     }
     // With too few copies of the records, one lost disk would make the version unreachable.
-    if (writable_count < file.mirror_count || version <= stripe.get_trimmed_version()) continue;
+    if (writable_count < file.placement.scheme.get_commit_count() ||
+        version <= stripe.get_trimmed_version())
+      continue;
     change.add_stripes(index);
     change.add_versions(version);
   }
@@ -601,7 +630,11 @@ Task<> ReplicaTracker::trim_records() {
         continue;
       }
       const File& file = term_.state.files.at(file_id);
-      if (const auto placement = plan_merges(file)) merge_monitor.start_merges(file, *placement);
+      if (file.placement.scheme.is_erasure_coded()) {
+        resync_shards(file);
+      } else if (const auto placement = plan_merges(file)) {
+        merge_monitor.start_merges(file, *placement);
+      }
     }
     completing_file_ids_.clear();
     for (FileId file_id : std::exchange(progressed_file_ids_, {})) {

@@ -33,8 +33,8 @@ class ReplicaTracker {
 
   ReplicaTracker(Term& term, const DataServers& servers);
 
-  // `callback` runs before a replica that may lack uncommitted batches is marked as in sync. Its
-  // server is up.
+  // `callback` runs before a replica that may lack uncommitted batches is marked as in sync, and
+  // for each shard of resync_shards().
   void set_resync_callback(ResyncCallback callback) { request_resync_ = std::move(callback); }
 
   // Journals the changes of replica states in one record, since a record costs a pass over the
@@ -75,6 +75,8 @@ class ReplicaTracker {
   // Marks a complete unmerged replica of each stripe as in sync, and makes the others copy from it.
   // Returns the placement to journal, if it changes.
   std::optional<Placement> plan_merges(const File& file);
+  // In place of a merge: once the unmerged shards of a stripe are up, all others sync again.
+  void resync_shards(const File& file);
   // Journals unmerged replicas that are in sync as syncing, which identifies them in a later term.
   void mark_unmerged_replicas(const File& file, uint32_t stripe, stored::Record& record) const;
   void handle_effects(const Effects& effects);

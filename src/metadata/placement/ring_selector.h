@@ -14,10 +14,9 @@ class RingSelector {
   RingSelector(Runtime& runtime, uint64_t last_ring_id)
       : runtime_(runtime), last_ring_id_(last_ring_id) {}
 
-  // Returns a ring on which stripes can have `replica_count` replicas. `candidates` must have that
-  // many failure domains.
+  // `candidates` must have a domain for each replica of `scheme`.
   std::shared_ptr<const ServerRing> select_ring(std::span<const Candidate> candidates,
-                                                uint32_t replica_count);
+                                                RedundancyScheme scheme);
   // Consecutive calls return windows that pair the servers differently.
   RingWindow select_window(const ServerRing& ring, uint32_t replica_count, uint32_t stripe_count);
 
@@ -29,16 +28,18 @@ class RingSelector {
 
     bool operator==(const Member&) const = default;
   };
-  struct CurrentRing {
+  struct CurrentRings {
     std::vector<Member> members;  // In the order of the candidates.
-    std::shared_ptr<const ServerRing> ring;
+    uint32_t round_count = 0;     // Of rings with groups.
+    std::vector<std::shared_ptr<const ServerRing>> rings;
+    size_t selection_count = 0;
   };
 
-  std::shared_ptr<const ServerRing> draw_ring(std::span<const Member> members);
+  void draw_domain_slots(std::span<const Member> members, pb::ServerRing& message);
 
   Runtime& runtime_;
   uint64_t last_ring_id_;
-  std::map<uint32_t, CurrentRing> current_rings_;  // By replica count.
+  std::map<RedundancyScheme, CurrentRings> current_rings_;
   uint16_t next_round_ = 0;
 };
 

@@ -6,7 +6,7 @@
 #include <optional>
 #include <span>
 
-#include "protocol/placement.h"
+#include "metadata/state/full_set.h"
 
 namespace leasefs::metadata {
 
@@ -20,7 +20,11 @@ enum class ServerAvailability : uint8_t {
 };
 
 struct StripePlanInput {
-  uint32_t mirror_count = 0;
+  RedundancyScheme scheme;
+  // Adds replicas only as far as commits need them, and so leaves an erasure-coded stripe degraded.
+  bool postpones_repair = false;
+  // A lack of space lowers no redundancy: kUnwritable replicas then retire only with a replacement.
+  bool has_full_server = false;
   // No replica can hold a batch, so a new replica is in sync at once.
   bool is_empty = false;
   // False if a new replica can get in sync although no present one is up.
@@ -29,15 +33,16 @@ struct StripePlanInput {
   bool may_start_move = false;
   // False keeps surplus replicas that take writes, because their removal needs a new epoch.
   bool may_drop_writable_replicas = true;
-  // Servers that may alone hold batches. Their replicas stay until they are in sync and healthy.
+  // Servers that may alone hold batches. A mirror there stays until it is in sync and healthy, and
+  // a shard stays as a source.
   std::span<const ServerId> retained_ids;
   absl::FunctionRef<ServerAvailability(ServerId)> get_availability;
   absl::FunctionRef<uint32_t(ServerId)> get_domain;
   // True if a retired replica on the server has its data and may take writes again.
   absl::FunctionRef<bool(ServerId)> may_reinstate;
-  // Returns a healthy server outside `excluded_domains` that has no writable replica in `stripe`.
-  absl::FunctionRef<std::optional<ServerId>(const StripePlacement& stripe,
-                                            std::span<const uint32_t> excluded_domains)>
+  // Returns a healthy server in a domain for which `set` has room. It has no replica in the stripe,
+  // or a retired one with `shard_index`.
+  absl::FunctionRef<std::optional<ServerId>(uint32_t shard_index, const FullSetBuilder& set)>
       find_target;
 };
 
@@ -48,8 +53,8 @@ struct StripePlan {
 };
 
 // Reinstates retired replicas whose replacements are not in sync yet, adds syncing replicas until
-// `mirror_count` will stay, retires those that take no writes and have a replacement, and removes
-// all others once a full set is in sync and healthy.
+// a full set will stay, retires those that take no writes unless commits need them, and removes all
+// others once a full set is in sync and healthy.
 StripePlan plan_stripe(const StripePlanInput& input, StripePlacement& stripe);
 
 }  // namespace leasefs::metadata

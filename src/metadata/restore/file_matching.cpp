@@ -95,7 +95,6 @@ void add_unknown_file(stored::Record& record, const File& file, pb::LostFile::Ca
   creation.mutable_attributes()->set_modify_time_ns(wall_time_ns);
   creation.mutable_attributes()->set_change_time_ns(wall_time_ns);
   creation.mutable_file()->mutable_view()->set_change_count(file.change_count);
-  creation.mutable_file()->set_mirror_count(file.mirror_count);
   *creation.mutable_file()->mutable_placement() = encode_placement(file.placement);
   pb::LostFile& lost_file = *record.add_mutations()->mutable_put_lost_file();
   lost_file.set_file_id(file.id);
@@ -286,9 +285,9 @@ File FileMatcher::make_unknown_file(Striping striping,
   const uint64_t epoch = (restore_number - first.file_id() / kRestoreIdGap) * kRestoreEpochGap;
   return {.id = first.file_id(),
           .change_count = restore_number * kRestoreIdGap,
-          .mirror_count = term_.options.mirror_count,
           .placement = {.epoch = std::max(epoch, truncate_epoch) + 1,
                         .stripe_unit = striping.stripe_unit,
+                        .scheme = RedundancyScheme::create_mirrored(term_.options.mirror_count),
                         .stripes = StripeMap(std::vector(striping.stripe_count, stripe))},
           .stripes = SparseArray<Stripe>(striping.stripe_count)};
 }

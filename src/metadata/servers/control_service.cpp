@@ -17,7 +17,8 @@ bool matches_placement(const State& state, ServerId server_id, const pb::StoredR
   }
   const StripePlacement stripe = file->placement.stripes[stored.stripe()];
   const auto* replica = find_replica(stripe, server_id);
-  return replica != nullptr && replica->state == stored.state();
+  return replica != nullptr && replica->state == stored.state() &&
+         replica->shard_index == stored.shard_index();
 }
 
 // Without a listing, it would count as a mirror of all that was stored under its name meanwhile.

@@ -181,9 +181,39 @@ size_t DataServers::count_servers(Health health) const {
   return std::ranges::count(servers_, health, &RegisteredServer::health);
 }
 
-uint32_t DataServers::count_available_replicas(const StripePlacement& stripe) const {
-  return term_.state.replicas.count_mirrors(stripe,
-                                            [this](ServerId id) { return get_server(id).is_up(); });
+uint32_t DataServers::count_available_replicas(const File& file,
+                                               const StripePlacement& stripe) const {
+  return term_.state.replicas.count_set_members(
+      file.placement.scheme, stripe.replicas,
+      [this](ServerId id) { return get_server(id).is_up(); });
+}
+
+Status DataServers::check_scheme(RedundancyScheme scheme) const {
+  if (scheme.is_erasure_coded() && !term_.options.allows_erasure_coding) {
+    return make_error(ErrorCode::kNotSupported,
+                      "erasure coding is not available in this release; use mirrors");
+  }
+  FullSetBuilder set(scheme);
+  for (const RegisteredServer& server : servers_) {
+    if (term_.state.get_server(server.id).is_draining()) continue;
+    set.add_replica(set.get_count(), server.domain_index);
+    if (set.is_full()) return {};
+  }
+  if (servers_.empty()) return {};  // A new cluster.
+  if (scheme.is_erasure_coded()) {
+    return make_error(
+        ErrorCode::kNoSpace,
+        "{} need {} data servers, at most {} of them in one failure domain, but those "
+        "that are not draining can hold {} shards; add data servers, set "
+        "`failure_domain`, or use fewer shards",
+        describe_scheme(scheme), scheme.get_replica_count(), scheme.get_max_replicas_per_domain(),
+        set.get_count());
+  }
+  return make_error(
+      ErrorCode::kNoSpace,
+      "{0} mirrors need {0} failure domains, but the data servers that are not "
+      "draining have {1}; add a data server, set `failure_domain`, or lower `mirrors`",
+      scheme.get_replica_count(), set.get_count());
 }
 
 std::vector<Candidate> DataServers::get_candidates() const {

@@ -47,7 +47,11 @@ class DataServers {
   [[nodiscard]] std::optional<ServerId> find_server_id(std::string_view name) const;
   [[nodiscard]] size_t count_servers(Health health) const;
   // Returns how many failure domains have a replica of `stripe` that is in sync and up.
-  [[nodiscard]] uint32_t count_available_replicas(const StripePlacement& stripe) const;
+  [[nodiscard]] uint32_t count_available_replicas(const File& file,
+                                                  const StripePlacement& stripe) const;
+  // Fails with kNoSpace if the servers that are not draining cannot hold a full set of `scheme`,
+  // and with kNotSupported if erasure coding is not enabled.
+  [[nodiscard]] Status check_scheme(RedundancyScheme scheme) const;
   // The servers that can take new replicas: up, not full and not draining.
   [[nodiscard]] std::vector<Candidate> get_candidates() const;
   // True if a server is connecting, or has been down for less than repair_delay.

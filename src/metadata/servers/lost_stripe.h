@@ -7,12 +7,14 @@
 
 namespace leasefs::metadata {
 
-// True if the servers of all replicas are up, and no replica is in sync. That is also the state for
-// a moment after all of them have restarted under a writer.
-inline bool may_be_lost(const DataServers& servers, const StripePlacement& stripe) {
-  return std::ranges::all_of(stripe.replicas, [&](const ReplicaPlacement& replica) {
-    return replica.state != pb::REPLICA_IN_SYNC && servers.get_server(replica.server_id).is_up();
-  });
+// True if the servers of all replicas are up, and too few are in sync to be sources under `scheme`.
+// That is also the state for a moment after they have restarted under a writer.
+inline bool may_be_lost(const DataServers& servers, const StripePlacement& stripe,
+                        RedundancyScheme scheme = {}) {
+  return !has_enough_sources(scheme, stripe.replicas, &ReplicaPlacement::is_in_sync) &&
+         std::ranges::all_of(stripe.replicas, [&](const ReplicaPlacement& replica) {
+           return servers.get_server(replica.server_id).is_up();
+         });
 }
 
 }  // namespace leasefs::metadata

@@ -64,17 +64,17 @@ bool has_lost_batches(const State& state, const File& file, const ReplicaPlaceme
 }
 
 // New replicas are appended to a placement, so its first ones are the last full set. One that has
-// lost its batches counts as a new replica until it is refilled, if another of that set can return.
+// lost its batches counts as a new replica until it is refilled, if enough of that set can return.
 void add_required_sources(const State& state, const ReplicaTracker& tracker, const File& file,
                           const StripePlacement& stripe, ServerId server_id,
                           pb::ReplicaUpdate& update) {
   auto holders = stripe.replicas;
-  holders.resize(std::min<size_t>(file.mirror_count, holders.size()));
+  holders.resize(std::min<size_t>(file.get_replica_count(), holders.size()));
   const auto is_emptied = [&](const ReplicaPlacement& holder) {
     return has_lost_batches(state, file, holder) &&
            !tracker.is_refilled(file.id, update.stripe(), holder.server_id);
   };
-  if (std::ranges::any_of(holders, [&](const ReplicaPlacement& holder) {
+  if (has_enough_sources(file.placement.scheme, holders, [&](const ReplicaPlacement& holder) {
         return !is_emptied(holder) && !state.get_server(holder.server_id).is_removed();
       })) {
     holders.erase(std::ranges::remove_if(holders, is_emptied).begin(), holders.end());
@@ -223,9 +223,6 @@ void UpdateStream::resync_written_files(ServerId server_id) {
   std::vector<FileId>& file_ids = streams_[server_id - 1].unsynced_file_ids;
   std::deque<FileId>& deferred_ids = streams_[server_id - 1].deferred_file_ids;
   const bool has_empty_disk = servers_.get_server(server_id).has_empty_disk;
-  const auto is_in_sync = [](const ReplicaPlacement& replica) {
-    return replica.state == pb::REPLICA_IN_SYNC;
-  };
   stored::Record record;
   for (uint64_t cost = 0; !file_ids.empty() && cost < kResyncCostPerStep;) {
     const File* file = term_.state.find_file(file_ids.back());
@@ -234,9 +231,14 @@ void UpdateStream::resync_written_files(ServerId server_id) {
     cost += file->stripes.size();
     for (const uint32_t index : file->placement.stripes.find_stripes(server_id)) {
       const StripePlacement stripe = file->placement.stripes[index];
-      if (!is_in_sync(*find_replica(stripe, server_id)) || stripe.replicas.size() == 1) continue;
-      if (!has_empty_disk && std::ranges::count_if(stripe.replicas, is_in_sync) == 1) {
-        if (file->mirror_count > 1 && (deferred_ids.empty() || deferred_ids.back() != file->id)) {
+      if (!find_replica(stripe, server_id)->is_in_sync() || stripe.replicas.size() == 1) continue;
+      const auto is_other_source = [&](const ReplicaPlacement& replica) {
+        return replica.is_in_sync() && replica.server_id != server_id;
+      };
+      if (!has_empty_disk &&
+          !has_enough_sources(file->placement.scheme, stripe.replicas, is_other_source)) {
+        if (file->get_replica_count() > 1 &&
+            (deferred_ids.empty() || deferred_ids.back() != file->id)) {
           deferred_ids.push_back(file->id);
         }
         continue;
@@ -266,13 +268,14 @@ void UpdateStream::resync_deferred_files(ServerId server_id) {
        --count, ++cost) {
     const File* file = term_.state.find_file(stream.deferred_file_ids.front());
     stream.deferred_file_ids.pop_front();
-    if (file == nullptr || file->writer_ids.empty() || file->mirror_count == 1) continue;
+    if (file == nullptr || file->writer_ids.empty() || file->get_replica_count() == 1) continue;
     cost += file->stripes.size();
     const StripeList stripes = list_stripes_in_state(*file, server_id, pb::REPLICA_IN_SYNC);
-    const bool is_last_mirror = std::ranges::any_of(stripes, [&](uint32_t index) {
-      return servers_.count_available_replicas(file->placement.stripes[index]) == 1;
+    const bool is_needed_source = std::ranges::any_of(stripes, [&](uint32_t index) {
+      return servers_.count_available_replicas(*file, file->placement.stripes[index]) <=
+             file->placement.scheme.data_shard_count;
     });
-    if (is_last_mirror) {
+    if (is_needed_source) {
       stream.deferred_file_ids.push_back(file->id);
       continue;
     }
@@ -446,19 +449,25 @@ size_t UpdateStream::encode_file(ServerId server_id, FileId file_id, pb::FileUpd
     return 0;
   }
   update.set_epoch(file->placement.epoch);
+  const bool has_shards = file->placement.scheme.is_erasure_coded();
+  if (has_shards) *update.mutable_scheme() = encode_scheme(file->placement.scheme);
   size_t record_count = 0;
   for (const uint32_t index : file->placement.stripes.find_stripes(server_id)) {
     pb::ReplicaUpdate& message = *update.add_replicas();
     message.set_stripe(index);
-    // An empty stripe is listed too, because a new writer's batches may overtake this update.
-    if (!may_have_data(*file, index)) continue;
     const StripePlacement& stripe = file->placement.stripes[index];
     const ReplicaPlacement* replica = find_replica(stripe, server_id);
+    message.set_shard_index(replica->shard_index);
+    // An empty stripe is listed too, because a new writer's batches may overtake this update.
+    if (!may_have_data(*file, index)) continue;
     message.set_state(replica->state);
     message.set_version(file->stripes[index].version);
-    message.set_is_urgent(servers_.count_available_replicas(stripe) < file->mirror_count);
+    message.set_is_urgent(servers_.count_available_replicas(*file, stripe) <
+                          file->get_replica_count());
     for (const ReplicaPlacement& peer : stripe.replicas) {
-      if (&peer != replica) *message.add_peers() = servers_.encode_address(peer.server_id);
+      if (&peer == replica) continue;
+      *message.add_peers() = servers_.encode_address(peer.server_id);
+      if (has_shards) message.add_peer_shard_indexes(peer.shard_index);
     }
     if (replica->state == pb::REPLICA_SYNCING && !file->writer_ids.empty()) {
       add_required_sources(term_.state, tracker_, *file, stripe, server_id, message);

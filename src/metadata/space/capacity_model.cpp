@@ -8,6 +8,7 @@
 #include "metadata/placement/slot_allocation.h"
 #include "metadata/space/replacement_space.h"
 #include "protocol/disk_selection.h"
+#include "protocol/striping_options.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -73,15 +74,16 @@ absl::flat_hash_map<ServerId, uint64_t> sum_written_replica_bytes(const SpaceLed
 
 // Completes `members`, which have their server_id and replica_count. Their free_bytes are those
 // that the server is about to free. Returns the target count of the file; see FileSpace.
-size_t measure_members(const SpaceLedger& ledger, const DataServers& servers, uint32_t mirror_count,
-                       bool has_reserve, std::vector<Member>& members) {
+size_t measure_members(const SpaceLedger& ledger, const DataServers& servers,
+                       RedundancyScheme scheme, bool has_reserve, std::vector<Member>& members) {
   std::vector<uint32_t> domain_indexes;
   for (Member& member : members) {
     member.domain_index = servers.get_server(member.server_id).domain_index;
-    domain_indexes.push_back(member.domain_index);
   }
+  members = split_domains(std::move(members), scheme);
+  std::ranges::transform(members, std::back_inserter(domain_indexes), &Member::domain_index);
   const size_t target_count =
-      has_reserve ? count_replacement_targets(domain_indexes, mirror_count) : 0;
+      has_reserve ? count_replacement_targets(domain_indexes, scheme.get_replica_count()) : 0;
   const double max_count = std::ranges::max(members, {}, &Member::replica_count).replica_count;
   auto written_bytes = sum_written_replica_bytes(ledger);
   for (Member& member : members) {
@@ -112,7 +114,7 @@ size_t measure_members(const SpaceLedger& ledger, const DataServers& servers, ui
 }
 
 // Moves the replicas of `source`, which is full, to `targets`. Returns false if they may not fit.
-bool move_replicas(const Member& source, std::vector<Member>& targets, uint32_t mirror_count) {
+bool move_replicas(const Member& source, std::vector<Member>& targets, uint32_t set_size) {
   const double replica_bytes = std::max(1.0, source.max_replica_bytes);
   const auto count_moves = [replica_bytes](const Member& target) {
     const double free_count = (target.replica_count + target.incoming_count) *
@@ -127,12 +129,12 @@ bool move_replicas(const Member& source, std::vector<Member>& targets, uint32_t 
   }
   const double own_count = std::exchange(domain_counts[source.domain_index], {}).value_or(0);
   std::erase(domain_counts, std::nullopt);
-  const bool stays_in_domain = domain_counts.size() < mirror_count;
+  const bool stays_in_domain = domain_counts.size() < set_size;
   double total_count = own_count;
   double excluded_count = 0;
   if (!stays_in_domain) {
     // The other mirrors may lie in the emptiest domains.
-    const auto excluded_end = domain_counts.begin() + (mirror_count - 1);
+    const auto excluded_end = domain_counts.begin() + (set_size - 1);
     std::ranges::nth_element(domain_counts, excluded_end, std::greater());
     for (auto count = domain_counts.begin(); count != domain_counts.end(); ++count) {
       total_count += count->value_or(0);
@@ -150,15 +152,14 @@ bool move_replicas(const Member& source, std::vector<Member>& targets, uint32_t 
 }
 
 // Returns the size of each replica when a server is full whose replicas cannot move.
-double compute_final_replica_bytes(std::vector<Member> members, uint32_t mirror_count,
-                                   bool may_move) {
+double compute_final_replica_bytes(std::vector<Member> members, uint32_t set_size, bool may_move) {
   double replica_bytes = 0;
   while (true) {
     const auto fullest = std::ranges::min_element(members, {}, &Member::max_replica_bytes);
     const Member source = std::move(*fullest);
     members.erase(fullest);
     replica_bytes = std::max(replica_bytes, source.max_replica_bytes);
-    if (!may_move || members.empty() || !move_replicas(source, members, mirror_count)) {
+    if (!may_move || members.empty() || !move_replicas(source, members, set_size)) {
       return replica_bytes;
     }
   }
@@ -177,22 +178,22 @@ uint64_t subtract_overhead(double space_bytes, double stripe_count, uint64_t str
 
 // `members` are as for measure_members().
 uint64_t compute_file_bytes(const SpaceLedger& ledger, const DataServers& servers,
-                            std::vector<Member> members, uint32_t mirror_count,
+                            std::vector<Member> members, RedundancyScheme scheme,
                             const Striping& striping, bool may_move) {
   if (members.empty()) return 0;
+  const uint32_t set_size = scheme.get_replica_count();
   // For a file with one stripe, the spares are members.
   const bool has_one_stripe = striping.stripe_count == 1;
-  const size_t target_count =
-      measure_members(ledger, servers, mirror_count, !has_one_stripe, members);
+  const size_t target_count = measure_members(ledger, servers, scheme, !has_one_stripe, members);
   std::map<uint32_t, uint64_t> bytes_by_domain;
   for (const Member& member : members) bytes_by_domain[member.domain_index] += member.free_bytes;
   const uint64_t usable_bytes =
-      get_usable_bytes(compute_mirrored_bytes(bytes_by_domain, mirror_count), target_count);
-  const bool has_reserve =
-      target_count > 0 || members.size() > mirror_count * striping.stripe_count;
+      get_usable_bytes(compute_mirrored_bytes(bytes_by_domain, set_size), target_count);
+  const bool has_reserve = target_count > 0 || members.size() > set_size * striping.stripe_count;
   const double replica_bytes =
-      compute_final_replica_bytes(std::move(members), mirror_count, may_move && !has_one_stripe);
-  return subtract_overhead(std::min<double>(replica_bytes * striping.stripe_count, usable_bytes),
+      compute_final_replica_bytes(std::move(members), set_size, may_move && !has_one_stripe);
+  return subtract_overhead(std::min<double>(replica_bytes * striping.stripe_count, usable_bytes) *
+                               scheme.data_shard_count,
                            striping.stripe_count, striping.stripe_unit, has_reserve);
 }
 
@@ -235,21 +236,29 @@ bool CapacityModel::has_disk_limit(ServerId server_id, FileId file_id) const {
 
 CapacityModel::ClusterSpace CapacityModel::compute_cluster_space(
     const pb::StripingOptions& striping) const {
-  const uint32_t mirror_count =
-      striping.mirror_count() != 0 ? striping.mirror_count() : term_.options.mirror_count;
-  std::map<uint32_t, uint64_t> capacity_bytes;  // Both by failure domain.
-  std::map<uint32_t, uint64_t> free_bytes;
+  const pb::StripingOptions effective =
+      apply_default_striping(striping, term_.options.mirror_count, term_.options.stripe_unit);
+  const RedundancyScheme scheme = get_scheme(effective);
+  const uint32_t set_size = scheme.get_replica_count();
+  std::vector<Candidate> usable_servers;
   for (const RegisteredServer& server : servers_.get_servers()) {
     if (!server.is_up() || term_.state.get_server(server.id).is_draining()) continue;
-    capacity_bytes[server.domain_index] += server.report.capacity_bytes();
-    free_bytes[server.domain_index] +=
+    usable_servers.push_back({server.id, server.domain_index});
+  }
+  std::map<uint32_t, uint64_t> capacity_bytes;  // Both by failure domain.
+  std::map<uint32_t, uint64_t> free_bytes;
+  for (const Candidate& usable : split_domains(std::move(usable_servers), scheme)) {
+    const RegisteredServer& server = servers_.get_server(usable.server_id);
+    capacity_bytes[usable.domain_index] += server.report.capacity_bytes();
+    free_bytes[usable.domain_index] +=
         server.report.is_full() ? 0 : ledger_.get_share(server.id).free_bytes;
   }
-  ClusterSpace space{.capacity_bytes = compute_mirrored_bytes(capacity_bytes, mirror_count),
-                     .free_bytes = compute_mirrored_bytes(free_bytes, mirror_count)};
-  std::vector<Candidate> candidates = servers_.get_candidates();
-  if (count_domains(candidates) < mirror_count) return space;
-  count_default_replicas(candidates, mirror_count);
+  ClusterSpace space{
+      .capacity_bytes = compute_mirrored_bytes(capacity_bytes, set_size) * scheme.data_shard_count,
+      .free_bytes = compute_mirrored_bytes(free_bytes, set_size) * scheme.data_shard_count};
+  std::vector<Candidate> candidates = split_domains(servers_.get_candidates(), scheme);
+  if (count_domains(candidates) < set_size) return space;
+  count_default_replicas(candidates, scheme);
   std::vector<Member> members;
   uint32_t replica_count = 0;
   for (const Candidate& candidate : candidates) {
@@ -258,12 +267,10 @@ CapacityModel::ClusterSpace CapacityModel::compute_cluster_space(
                        .replica_count = static_cast<double>(candidate.replica_count)});
     replica_count += candidate.replica_count;
   }
-  const Striping file_striping{
-      striping.stripe_unit() != 0 ? striping.stripe_unit() : term_.options.stripe_unit,
-      replica_count / mirror_count};
-  space.available_bytes = std::min(
-      space.free_bytes, compute_file_bytes(ledger_, servers_, std::move(members), mirror_count,
-                                           file_striping, /*may_move=*/true));
+  const Striping file_striping{effective.stripe_unit(), replica_count / set_size};
+  space.available_bytes =
+      std::min(space.free_bytes, compute_file_bytes(ledger_, servers_, std::move(members), scheme,
+                                                    file_striping, /*may_move=*/true));
   return space;
 }
 
@@ -284,7 +291,7 @@ uint64_t CapacityModel::compute_growth_bytes(const File& file, bool counts_remov
          .free_bytes = counts_removals ? ledger_.get_unreported_bytes(id, removed_bytes) : 0});
   }
   // A move would also need room for the bytes that the file has.
-  return compute_file_bytes(ledger_, servers_, std::move(members), file.mirror_count,
+  return compute_file_bytes(ledger_, servers_, std::move(members), file.placement.scheme,
                             file.placement.get_striping(),
                             /*may_move=*/get_charged_bytes(file) == 0);
 }

@@ -26,7 +26,7 @@ class CapacityModel {
   // False while the share presumes a disk that the file may not use.
   [[nodiscard]] bool has_disk_limit(ServerId server_id, FileId file_id) const;
 
-  // Uses the mirror count and the stripe unit of `striping`, or the defaults for those that are 0.
+  // Uses the scheme and the stripe unit of `striping`, or the defaults for those that are 0.
   [[nodiscard]] ClusterSpace compute_cluster_space(const pb::StripingOptions& striping) const;
   // The bytes by which `file` can grow. With `counts_removals`, once the data servers have freed
   // the space of the files that were just removed or truncated.

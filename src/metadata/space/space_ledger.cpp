@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/arithmetic.h"
+#include "metadata/placement/placement_selection.h"
 #include "metadata/space/replacement_space.h"
 
 namespace leasefs::metadata {
@@ -309,13 +310,16 @@ void SpaceLedger::adopt_placement(const File& file, FileSpace& space,
 
 // A file's own servers provide the replacement.
 void SpaceLedger::update_target_counts(const File& file, FileSpace& space) const {
-  std::vector<uint32_t> domain_indexes;
-  domain_indexes.reserve(space.replica_counts.size());
+  std::vector<Candidate> members;
+  members.reserve(space.replica_counts.size());
   for (const ReplicaCount entry : space.replica_counts) {
-    domain_indexes.push_back(servers_[entry.server_id].domain_index);
+    members.push_back({entry.server_id, servers_[entry.server_id].domain_index});
   }
+  members = split_domains(std::move(members), file.placement.scheme);
+  std::vector<uint32_t> domain_indexes(members.size());
+  std::ranges::transform(members, domain_indexes.begin(), &Candidate::domain_index);
   space.target_count = file.placement.stripes.size() > 1
-                           ? count_replacement_targets(domain_indexes, file.mirror_count)
+                           ? count_replacement_targets(domain_indexes, file.get_replica_count())
                            : 0;
   space.lower_target_counts.clear();
   if (space.target_count <= 1 || file.placement.stripes.size() > kMaxCountedStripeCount ||
@@ -323,9 +327,7 @@ void SpaceLedger::update_target_counts(const File& file, FileSpace& space) const
     return;
   }
   std::map<ServerId, uint32_t> domains_by_server;
-  for (const ReplicaCount entry : space.replica_counts) {
-    domains_by_server[entry.server_id] = servers_[entry.server_id].domain_index;
-  }
+  for (const Candidate& member : members) domains_by_server[member.server_id] = member.domain_index;
   // With equal numbers of replicas, a server that gets more of one file gets fewer of another.
   const auto [fewest, most] = std::ranges::minmax(space.replica_counts, {}, &ReplicaCount::count);
   if (fewest.count == most.count) return;

@@ -485,7 +485,7 @@ bool SpaceService::is_replacement_syncing(const File& file, ServerId server_id) 
   };
   return std::ranges::any_of(file.placement.stripes.find_stripes(server_id), [&](uint32_t stripe) {
     const StripePlacement placement = file.placement.stripes[stripe];
-    return std::ranges::count_if(placement.replicas, is_syncing) >= file.mirror_count;
+    return std::ranges::count_if(placement.replicas, is_syncing) >= file.get_replica_count();
   });
 }
 

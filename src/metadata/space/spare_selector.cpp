@@ -107,7 +107,7 @@ std::optional<ServerId> SpareSelector::find_absent_spare(const File& file, Serve
 }
 
 void SpareSelector::select_spares(const File& file, uint64_t added_bytes) {
-  if (file.stripes.size() > 1 || file.mirror_count < 2) return;
+  if (file.stripes.size() > 1 || file.get_replica_count() < 2) return;
   const SpaceLedger::FileSpace& space = *ledger_.find_file(file.id);
   Demand demand{.byte_count = static_cast<int64_t>(added_bytes), .min_free_bytes = UINT64_MAX};
   for (const auto [mirror_id, count] : space.replica_counts) {

@@ -20,6 +20,7 @@ class SizeEstimator {
  public:
   explicit SizeEstimator(const File& file)
       : unit_(file.placement.stripe_unit),
+        data_shard_count_(file.placement.scheme.data_shard_count),
         round_bytes_(file.size / (unit_ * file.stripes.size()) * unit_),
         remainder_(file.size - round_bytes_ * file.stripes.size()),
         stored_fraction_((absl::uint128(file.allocation.get_stored_bytes(file.size)) << 64) /
@@ -27,13 +28,14 @@ class SizeEstimator {
 
   [[nodiscard]] ReplicaSize estimate_size(uint32_t stripe) const {
     const uint64_t tail = std::min(unit_, remainder_ - std::min(remainder_, stripe * unit_));
-    const uint64_t bytes = round_bytes_ + tail;
+    const uint64_t bytes = (round_bytes_ + tail) / data_shard_count_;
     return {std::max(kMinReplicaBytes, bytes),
             std::max(kMinReplicaBytes, absl::Uint128High64(stored_fraction_ * bytes))};
   }
 
  private:
   uint64_t unit_;
+  uint64_t data_shard_count_;
   uint64_t round_bytes_;
   uint64_t remainder_;
   absl::uint128 stored_fraction_;  // With 64 fractional bits.
@@ -43,7 +45,9 @@ void add_size(ServerReplicas& server, const File& file, const ReplicaPlacement& 
               ReplicaSize size) {
   server.logical_bytes += size.logical_bytes;
   server.estimated_bytes += size.stored_bytes;
-  server.estimated_bytes_by_mirror_count[std::min<uint32_t>(file.mirror_count, kMaxMirrorCount)] +=
+  const uint32_t mirror_count =
+      file.placement.scheme.is_erasure_coded() ? 0 : file.get_replica_count();
+  server.estimated_bytes_by_mirror_count[std::min(mirror_count, kMaxMirrorCount)] +=
       size.stored_bytes;
   if (replica.state == pb::REPLICA_SYNCING) server.syncing_bytes += size.stored_bytes;
 }
@@ -141,60 +145,68 @@ void ReplicaIndex::count_stripe(const File& file, uint32_t stripe, const StripeP
   syncing_replica_count_ += sign * syncing_count;
   if (file.stripes[stripe].version == 0) return;
   const ReplicaSize size = SizeEstimator(file).estimate_size(stripe);
-  MirrorSet set{file.mirror_count, {}};
+  ReplicaSet set{.scheme = file.placement.scheme};
   for (const ReplicaPlacement& replica : replicas) {
     ServerReplicas& server = servers_[replica.server_id - 1].replicas;
     server.replica_count += sign;
     if (replica.state == pb::REPLICA_SYNCING) server.syncing_count += sign;
     add_size(server, file, replica, {size.logical_bytes * sign, size.stored_bytes * sign});
-    if (replica.state == pb::REPLICA_IN_SYNC) set.second.push_back(replica.server_id);
+    if (replica.is_in_sync()) set.replicas.push_back(replica);
   }
-  count_mirror_set(std::move(set), sign);
+  count_replica_set(std::move(set), sign);
 }
 
-void ReplicaIndex::count_mirror_set(MirrorSet set, int sign) {
-  if (set.second.size() < set.first) {
+void ReplicaIndex::count_replica_set(ReplicaSet set, int sign) {
+  if (count_shards(set.scheme, set.replicas, &ReplicaPlacement::is_in_sync) <
+      set.scheme.get_replica_count()) {
     underreplicated_stripe_count_ += sign;
     return;
   }
-  std::ranges::sort(set.second);
+  if (!set.scheme.is_erasure_coded())
+    std::ranges::sort(set.replicas, {}, &ReplicaPlacement::server_id);
   count_colocation(set, sign);
-  for (const ServerId server_id : set.second) {
-    auto& counts = servers_[server_id - 1].stripe_counts;
+  for (const ReplicaPlacement& replica : set.replicas) {
+    auto& counts = servers_[replica.server_id - 1].stripe_counts;
     const auto entry = counts.try_emplace(set).first;
     entry->second += sign;
     if (entry->second == 0) counts.erase(entry);
   }
 }
 
-void ReplicaIndex::count_colocation(const MirrorSet& set, int64_t stripe_count) {
-  if (count_domains(set.second, accept_server) >= set.first) return;
+void ReplicaIndex::count_colocation(const ReplicaSet& set, int64_t stripe_count) {
+  if (count_set_members(set.scheme, set.replicas, accept_server) >= set.scheme.get_replica_count())
+    return;
   colocated_stripe_count_ += stripe_count;
-  for (const ServerId id : set.second)
-    servers_[id - 1].replicas.colocated_stripe_count += stripe_count;
-}
-
-uint32_t ReplicaIndex::count_domains(std::span<const ServerId> server_ids,
-                                     absl::FunctionRef<bool(ServerId)> is_up) const {
-  absl::InlinedVector<uint32_t, kMaxMirrorCount> domains;
-  for (const ServerId id : server_ids) {
-    const uint32_t domain = servers_[id - 1].domain_index;
-    if (is_up(id) && std::ranges::count(domains, domain) == 0) domains.push_back(domain);
+  for (const ReplicaPlacement& replica : set.replicas) {
+    servers_[replica.server_id - 1].replicas.colocated_stripe_count += stripe_count;
   }
-  return domains.size();
 }
 
-uint32_t ReplicaIndex::count_mirrors(const StripePlacement& stripe,
-                                     absl::FunctionRef<bool(ServerId)> is_up) const {
-  absl::InlinedVector<ServerId, kMaxMirrorCount> server_ids;
-  for (const ReplicaPlacement& replica : stripe.replicas) {
-    if (replica.state == pb::REPLICA_IN_SYNC) server_ids.push_back(replica.server_id);
+uint32_t ReplicaIndex::count_set_members(RedundancyScheme scheme,
+                                         std::span<const ReplicaPlacement> replicas,
+                                         absl::FunctionRef<bool(ServerId)> is_up) const {
+  FullSetBuilder set(scheme);
+  for (const auto& [id, state, shard_index] : replicas) {
+    if (state == pb::REPLICA_IN_SYNC && is_up(id)) {
+      set.add_replica(shard_index, servers_[id - 1].domain_index);
+    }
   }
-  return count_domains(server_ids, is_up);
+  return set.get_count();
 }
 
-bool ReplicaIndex::is_ring_current(const ServerRing& ring) const {
+bool ReplicaIndex::are_groups_current(const ServerRing& ring, RedundancyScheme scheme) const {
+  FullSetBuilder set(scheme);
+  for (uint32_t slot = 0; slot < ring.get_slot_count(); ++slot) {
+    if (set.is_full()) set = FullSetBuilder(scheme);
+    const uint32_t domain_index = servers_[ring.get_server_id(slot) - 1].domain_index;
+    if (!set.add_replica(set.get_count(), domain_index)) return false;
+  }
+  return true;
+}
+
+bool ReplicaIndex::is_ring_current(const ServerRing& ring, RedundancyScheme scheme) const {
   if (const bool* is_current = find_value(ring_states_, ring.get_id())) return *is_current;
+  if (ring.has_groups()) return ring_states_[ring.get_id()] = are_groups_current(ring, scheme);
   pb::ServerRing message;
   ring.encode_ring(message);
   absl::flat_hash_map<uint32_t, int> ring_domains;  // By current domain index.
@@ -215,11 +227,12 @@ uint64_t ReplicaIndex::count_degraded_stripes(absl::FunctionRef<bool(ServerId)> 
   for (ServerId id = 1; id <= servers_.size(); ++id) {
     if (is_up(id)) continue;
     for (const auto& [set, stripe_count] : servers_[id - 1].stripe_counts) {
-      const auto& [mirror_count, server_ids] = set;
+      const uint32_t full_count = set.scheme.get_replica_count();
       // A set counts at the first of its servers that is not up.
-      if (*std::ranges::find_if_not(server_ids, is_up) == id &&
-          count_domains(server_ids, is_up) < mirror_count &&
-          count_domains(server_ids, accept_server) >= mirror_count) {
+      if (std::ranges::find_if_not(set.replicas, is_up, &ReplicaPlacement::server_id)->server_id ==
+              id &&
+          count_set_members(set.scheme, set.replicas, is_up) < full_count &&
+          count_set_members(set.scheme, set.replicas, accept_server) >= full_count) {
         degraded_count += stripe_count;
       }
     }

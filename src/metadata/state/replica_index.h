@@ -12,7 +12,7 @@
 
 #include "metadata/state/allocation.h"
 #include "metadata/state/file_id_set.h"
-#include "protocol/stripe_map.h"
+#include "metadata/state/full_set.h"
 
 namespace leasefs::metadata {
 
@@ -27,12 +27,13 @@ struct ServerReplicas {
   uint64_t replica_count = 0;  // With data.
   absl::uint128 logical_bytes = 0;  // With holes, and before compression.
   absl::uint128 estimated_bytes = 0;
+  // Erasure-coded files have the index 0.
   std::array<absl::uint128, kMaxMirrorCount + 1> estimated_bytes_by_mirror_count{};
   absl::uint128 syncing_bytes = 0;  // The part of estimated_bytes in REPLICA_SYNCING.
   uint64_t syncing_count = 0;       // The same part of replica_count.
   // The total by which deletions and truncations have lowered estimated_bytes. It wraps around.
   uint64_t removed_bytes = 0;
-  // With data and mirror_count replicas in sync, which lie in fewer failure domains.
+  // With data and a full set of replicas in sync, which lie in too few failure domains.
   uint64_t colocated_stripe_count = 0;
 };
 
@@ -52,36 +53,49 @@ class ReplicaIndex {
   [[nodiscard]] const ServerReplicas& get_replicas(ServerId id) const {
     return servers_[id - 1].replicas;
   }
-  // The files with a stripe that does not consist of mirror_count replicas in sync.
+  // The files with a stripe that does not consist of a full set in sync.
   [[nodiscard]] const FileIdSet& get_irregular_file_ids() const { return irregular_file_ids_; }
   [[nodiscard]] uint64_t get_syncing_replica_count() const { return syncing_replica_count_; }
-  // Returns how many failure domains have a replica of `stripe` that is in sync and up.
-  [[nodiscard]] uint32_t count_mirrors(const StripePlacement& stripe,
-                                       absl::FunctionRef<bool(ServerId)> is_up) const;
-  // False if servers that `ring` has in different failure domains now share one.
-  [[nodiscard]] bool is_ring_current(const ServerRing& ring) const;
-  // Counts the stripes with data for which count_mirrors() is below their mirror_count. The
+  // Counts the `replicas` that are in sync and up, as FullSetBuilder does.
+  [[nodiscard]] uint32_t count_set_members(RedundancyScheme scheme,
+                                           std::span<const ReplicaPlacement> replicas,
+                                           absl::FunctionRef<bool(ServerId)> is_up) const;
+  // False if failure domains have changed so that stripes on `ring` may have no full set.
+  [[nodiscard]] bool is_ring_current(const ServerRing& ring, RedundancyScheme scheme) const;
+  // Counts the stripes with data for which count_set_members() is below a full set. The
   // time depends on the servers that are not up and their peers, not on the number of files.
   [[nodiscard]] uint64_t count_degraded_stripes(absl::FunctionRef<bool(ServerId)> is_up) const;
 
  private:
-  // A mirror count, and the sorted servers of at least as many in-sync replicas.
-  using MirrorSet = std::pair<uint32_t, absl::InlinedVector<ServerId, 4>>;
+  // The in-sync replicas of a stripe that has all its shards or mirrors. Mirrors are sorted.
+  struct ReplicaSet {
+    RedundancyScheme scheme;
+    decltype(StripePlacement::replicas) replicas;
+
+    bool operator==(const ReplicaSet&) const = default;
+    template <typename Hash>
+    // NOLINTNEXTLINE(readability-identifier-naming)
+    friend Hash AbslHashValue(Hash hash, const ReplicaSet& set) {
+      for (const ReplicaPlacement& replica : set.replicas) {
+        hash = Hash::combine(std::move(hash), replica.server_id);
+      }
+      return Hash::combine(std::move(hash), set.replicas.size());
+    }
+  };
   struct ServerEntry {
     ServerReplicas replicas;
     uint32_t domain_index = 0;
     // Of stripes with data, for each set that contains this server.
-    absl::flat_hash_map<MirrorSet, uint64_t> stripe_counts;
+    absl::flat_hash_map<ReplicaSet, uint64_t> stripe_counts;
   };
 
   // In all three, `sign` is 1 to add and -1 to remove.
   void count_file(const File& file, int sign);
   void count_stripe(const File& file, uint32_t stripe, const StripePlacement& placement, int sign);
-  void count_mirror_set(MirrorSet set, int sign);
+  void count_replica_set(ReplicaSet set, int sign);
   // Adds `stripe_count`, which may be negative, to the counts of colocated stripes if `set` is one.
-  void count_colocation(const MirrorSet& set, int64_t stripe_count);
-  [[nodiscard]] uint32_t count_domains(std::span<const ServerId> server_ids,
-                                       absl::FunctionRef<bool(ServerId)> is_up) const;
+  void count_colocation(const ReplicaSet& set, int64_t stripe_count);
+  [[nodiscard]] bool are_groups_current(const ServerRing& ring, RedundancyScheme scheme) const;
 
   std::deque<ServerEntry> servers_;
   absl::flat_hash_map<std::string, uint32_t> domain_indexes_;

@@ -58,7 +58,6 @@ void encode_file(const File& file, absl::flat_hash_set<uint64_t>& ring_ids, stor
   const bool is_new_ring = ring != nullptr && ring_ids.insert(ring->get_id()).second;
   *message.mutable_placement() = encode_placement(
       file.placement, is_new_ring ? PlacementForm::kCompact : PlacementForm::kWithRingId);
-  message.set_mirror_count(file.mirror_count);
   pb::FileView& view = *message.mutable_view() = encode_view(file);
   const auto entries = file.stripes.get_entries();
   const bool has_gaps = std::cmp_less(entries.size(), view.stripe_versions_size());

@@ -32,7 +32,7 @@ namespace leasefs::metadata {
 
 // Raise it in each release that adds a stored field or mutation: an older server would ignore an
 // unknown field, and then lead or save a snapshot without it. All earlier versions are read.
-inline constexpr uint32_t kFormatVersion = 6;
+inline constexpr uint32_t kFormatVersion = 7;
 // The epoch that data servers are told for a deleted file.
 inline constexpr uint64_t kDeletedEpoch = UINT64_MAX;
 
@@ -103,7 +103,6 @@ struct File {
   uint64_t size = 0;
   Allocation allocation;
   uint64_t change_count = 0;
-  uint32_t mirror_count = 0;
   Placement placement;
   SparseArray<Stripe> stripes;  // Has an entry for each stripe with a version above 0.
 
@@ -134,6 +133,7 @@ struct File {
   ReleasedRanges fenced;  // Free for conflicting grants once `fence_id` is complete.
   uint64_t fence_id = 0;
 
+  [[nodiscard]] uint32_t get_replica_count() const { return placement.scheme.get_replica_count(); }
   [[nodiscard]] uint32_t get_restore_number(uint32_t stripe) const {
     return stripe < restore_numbers.size() ? restore_numbers[stripe] : 0;
   }

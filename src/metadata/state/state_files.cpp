@@ -15,7 +15,7 @@ constexpr uint64_t kBytesPerSlot = 3;
 uint64_t estimate_stripe_bytes(const File& file) {
   return file.stripes.get_entries().size() * kBytesPerWrittenStripe +
          file.placement.stripes.get_explicit_stripes().size() *
-             (kBytesPerExplicitStripe + file.mirror_count * kBytesPerReplica);
+             (kBytesPerExplicitStripe + file.get_replica_count() * kBytesPerReplica);
 }
 
 Status check_stripe(const File& file, uint32_t stripe) {
@@ -65,7 +65,6 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
   File file{.id = file_id,
             .size = message.view().size(),
             .change_count = message.view().change_count(),
-            .mirror_count = message.mirror_count(),
             .lost_transaction_count = message.lost_transaction_count(),
             .truncate_time = message.truncate_time(),
             .growth_layout_id = message.growth_layout_id(),
@@ -77,6 +76,9 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
             .fence_id = message.fence_id()};
   file.allocation = {message.hole_bytes(), message.saved_bytes(), message.excess_bytes()};
   ASSIGN_OR_RETURN(file.placement, decode_checked_placement(message.placement()));
+  if (message.mirror_count() != 0 && !file.placement.scheme.is_erasure_coded()) {
+    file.placement.scheme = RedundancyScheme::create_mirrored(message.mirror_count());
+  }
   file.aborted_layout_ids.insert(message.aborted_layout_ids().begin(),
                                  message.aborted_layout_ids().end());
   RETURN_IF_ERROR(decode_stripes(message, file));
@@ -250,7 +252,11 @@ Status RecordApplier::set_placement(const stored::SetPlacement& change) {
   ASSIGN_OR_RETURN(File * file, get_file(change.file_id()));
   ASSIGN_OR_RETURN(Placement placement, decode_checked_placement(change.placement()));
   Placement& previous = file->placement;
-  if (placement.stripes.size() != previous.stripes.size() ||
+  // A record before format version 7 has no scheme.
+  if (!change.placement().has_scheme() && !previous.scheme.is_erasure_coded()) {
+    placement.scheme = previous.scheme;
+  }
+  if (placement.stripes.size() != previous.stripes.size() || placement.scheme != previous.scheme ||
       placement.stripe_unit != previous.stripe_unit || placement.epoch < previous.epoch) {
     return make_error(ErrorCode::kCorrupt, "the placement with epoch {} does not fit file {}",
                       placement.epoch, file->id);

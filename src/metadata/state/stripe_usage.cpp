@@ -14,7 +14,7 @@ constexpr size_t kMaxExactlyCountedStripes = 250'000;
 bool has_irregular_ring_stripes(const File& file) {
   const StripeMap& stripes = file.placement.stripes;
   return stripes.get_explicit_stripes().size() < stripes.size() &&
-         stripes.get_window().replica_count != file.mirror_count;
+         stripes.get_window().replica_count != file.get_replica_count();
 }
 
 // Tests the placements of the explicit stripes in cyclic order, from `first_stripe` on.
@@ -29,7 +29,8 @@ bool has_explicit_stripe(const File& file, uint32_t first_stripe, Predicate pred
 
 bool are_ring_stripes_suspect(const State& state, const File& file) {
   const auto& ring = file.placement.stripes.get_ring();
-  return has_irregular_ring_stripes(file) || (ring && !state.replicas.is_ring_current(*ring));
+  return has_irregular_ring_stripes(file) ||
+         (ring && !state.replicas.is_ring_current(*ring, file.placement.scheme));
 }
 
 // Returns the stripes that are explicit or have a version.
@@ -76,7 +77,7 @@ StripeContent get_stripe_content(const File& file, uint32_t stripe) {
 }
 
 bool is_stripe_regular(const File& file, const StripePlacement& stripe) {
-  return stripe.replicas.size() == file.mirror_count &&
+  return stripe.replicas.size() == file.get_replica_count() &&
          std::ranges::all_of(stripe.replicas, [](const ReplicaPlacement& replica) {
            return replica.state == pb::REPLICA_IN_SYNC;
          });
@@ -155,12 +156,15 @@ uint64_t count_degraded_stripes(
     visited_count += stripes.size();
     for (const uint32_t stripe : stripes) {
       const StripePlacement placement = file.placement.stripes[stripe];
-      if (state.replicas.count_mirrors(placement, has_batches) >= file.mirror_count &&
+      if (state.replicas.count_set_members(file.placement.scheme, placement.replicas,
+                                           has_batches) >= file.get_replica_count() &&
           !may_have_missed_batches(file, stripe)) {
         continue;
       }
-      const bool is_counted = file.stripes[stripe].version > 0 &&
-                              state.replicas.count_mirrors(placement, is_up) < file.mirror_count;
+      const bool is_counted =
+          file.stripes[stripe].version > 0 &&
+          state.replicas.count_set_members(file.placement.scheme, placement.replicas, is_up) <
+              file.get_replica_count();
       if (!is_counted) ++count;
     }
   }

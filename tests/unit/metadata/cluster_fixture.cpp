@@ -30,6 +30,7 @@ ClusterFixture::ClusterFixture(int data_server_count, journal::JournalOptions jo
         simulator_.run_task(journal::initialize_store(store, 1, std::move(snapshot))).has_value());
   }
   options_.journal = journal;
+  options_.allows_erasure_coding = true;
   for (const std::string& name : get_addresses()) {
     start_metadata_server(metadata_nodes_.emplace_back(simulator_.add_node(name)));
   }
@@ -149,7 +150,9 @@ int ClusterFixture::count_replicas(std::string_view path, const FakeDataServer& 
                                    pb::ReplicaState state) {
   int count = 0;
   for (const StripePlacement& stripe : get_placement(path).stripes) {
-    count += std::ranges::count(stripe.replicas, ReplicaPlacement{server.id, state});
+    count += std::ranges::count_if(stripe.replicas, [&](const ReplicaPlacement& replica) {
+      return replica.server_id == server.id && replica.state == state;
+    });
   }
   return count;
 }

@@ -117,6 +117,7 @@ void FakeDataServer::update_file(const pb::FileUpdate& file) {
     pb::ReplicaReport report;
     report.set_file_id(file.file_id());
     report.set_stripe(update.stripe());
+    report.set_shard_index(update.shard_index());
     report.set_epoch(file.epoch());
     report.set_is_incomplete(is_syncing ? !finishes_copies : has_lost_data);
     report.set_durable_version(report.is_incomplete() ? 0 : update.version());

@@ -33,7 +33,8 @@ TEST(SpaceLedgerTest, ChangedStripesGiveTheChargesOfANewLedger) {
   constexpr uint32_t kStripeCount = 5;
   std::mt19937 random(1);
   State state;
-  File& file = state.files.emplace(2, File{.id = 2, .mirror_count = 2});
+  File& file = state.files.emplace(
+      2, File{.id = 2, .placement = {.scheme = RedundancyScheme::create_mirrored(2)}});
   std::vector<StripePlacement> stripes(kStripeCount);
   std::ranges::generate(stripes, [&] { return draw_stripe_placement(random); });
   file.placement.stripes = StripeMap(stripes);

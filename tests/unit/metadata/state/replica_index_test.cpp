@@ -51,9 +51,9 @@ void scan_stripe(const File& file, uint32_t stripe, absl::FunctionRef<bool(Serve
                  Summary& summary) {
   const uint64_t bytes = estimate_replica_bytes(file, stripe);
   const auto& replicas = file.placement.stripes[stripe].replicas;
-  if (bytes == 0 && replicas.size() == file.mirror_count &&
+  if (bytes == 0 && replicas.size() == file.get_replica_count() &&
       std::ranges::count(replicas, pb::REPLICA_IN_SYNC, &ReplicaPlacement::state) ==
-          file.mirror_count) {
+          file.get_replica_count()) {
     return;
   }
   uint32_t available_count = 0;
@@ -66,11 +66,11 @@ void scan_stripe(const File& file, uint32_t stripe, absl::FunctionRef<bool(Serve
     syncing_bytes += is_syncing ? bytes : 0;
     summary.syncing_count += is_syncing ? 1 : 0;
     available_count += replica_state == pb::REPLICA_IN_SYNC && is_up(id) ? 1 : 0;
-    if (replica_state != pb::REPLICA_IN_SYNC || replicas.size() != file.mirror_count) {
+    if (replica_state != pb::REPLICA_IN_SYNC || replicas.size() != file.get_replica_count()) {
       summary.irregular_ids.insert(file.id);
     }
   }
-  if (bytes > 0 && available_count < file.mirror_count) ++summary.degraded_count;
+  if (bytes > 0 && available_count < file.get_replica_count()) ++summary.degraded_count;
   if (!file.stripes[stripe].records.empty()) summary.ids_with_records.insert(file.id);
 }
 
@@ -176,7 +176,7 @@ class ReplicaIndexTest : public testing::Test {
         stored::SetPlacement& change = *add_mutation().mutable_set_placement();
         change.set_file_id(file.id);
         *change.mutable_placement() =
-            draw_placement(file.stripes.size(), file.mirror_count, file.placement.epoch);
+            draw_placement(file.stripes.size(), file.get_replica_count(), file.placement.epoch);
         return;
       }
       case 4: {
