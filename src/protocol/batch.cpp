@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "common/checksum.h"
+#include "protocol/erasure/fragment_geometry.h"
 
 namespace leasefs {
 namespace {
@@ -31,13 +32,31 @@ uint32_t compute_descriptor_checksum(const pb::Batch& batch) {
     checksum = extend_checksum(lost.lengths(), checksum);
     checksum = extend_checksum(lost.stamp_deltas(), checksum);
   }
+  if (batch.has_fragment()) {
+    const pb::Fragment& fragment = batch.fragment();
+    checksum =
+        extend_checksum(std::array{fragment.data_shard_count(), fragment.parity_shard_count(),
+                                   fragment.shard_index(), fragment.batch_size()},
+                        checksum);
+    checksum = extend_checksum(fragment.row_checksums(), checksum);
+  }
   return extend_checksum(batch.chunk_checksums(), checksum);
+}
+
+Status check_fragment_size(const pb::Fragment& fragment, size_t payload_size) {
+  RETURN_IF_ERROR(check_fragment(fragment));
+  const size_t expected_size =
+      FragmentGeometry::from_message(fragment).get_fragment_size(fragment.shard_index());
+  if (payload_size == expected_size) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "malformed fragment: payload_size={}; expected {} for shard_index={}",
+                    payload_size, expected_size, fragment.shard_index());
 }
 
 Status check_loss_batch(const pb::Batch& batch, size_t payload_size) {
   ASSIGN_OR_RETURN(const auto writes, decode_lost_writes(batch.lost_writes()));
   if (!writes.empty() && writes.size() <= kMaxExtentCount && batch.lengths().empty() &&
-      !batch.has_blocks() && payload_size == kLossBatchPayload.size() &&
+      !batch.has_blocks() && get_batch_size(batch, payload_size) == kLossBatchPayload.size() &&
       batch.chunk_checksums_size() == 1) {
     return {};
   }
@@ -75,10 +94,33 @@ pb::Batch encode_loss_batch(BatchId id, const pb::LostWrites& lost_writes) {
   return batch;
 }
 
+void assign_fragment(const pb::Fragment& fragment, std::span<const uint32_t> chunk_checksums,
+                     pb::Batch& batch) {
+  *batch.mutable_fragment() = fragment;
+  batch.mutable_chunk_checksums()->Assign(chunk_checksums.begin(), chunk_checksums.end());
+  batch.set_descriptor_checksum(compute_descriptor_checksum(batch));
+}
+
+Status check_fragment(const pb::Fragment& fragment) {
+  const auto geometry = FragmentGeometry::from_message(fragment);
+  if (geometry.scheme.is_erasure_coded() && decode_scheme(encode_scheme(geometry.scheme)) &&
+      fragment.shard_index() < geometry.scheme.get_replica_count() && geometry.batch_size > 0 &&
+      geometry.batch_size <= kMaxTransferSize &&
+      std::cmp_equal(fragment.row_checksums_size(), geometry.get_row_count())) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "malformed fragment: shard_index={} of {}, batch_size={} (limit {}), {} row checksums",
+      fragment.shard_index(), format_erasure_coding(geometry.scheme), geometry.batch_size,
+      kMaxTransferSize, fragment.row_checksums_size());
+}
+
 Result<std::vector<Extent>> decode_batch(const pb::Batch& batch, size_t payload_size) {
   if (batch.descriptor_checksum() != compute_descriptor_checksum(batch)) {
     return make_error(ErrorCode::kCorrupt, "batch descriptor checksum mismatch");
   }
+  if (batch.has_fragment()) RETURN_IF_ERROR(check_fragment_size(batch.fragment(), payload_size));
   if (batch.has_lost_writes()) {
     RETURN_IF_ERROR(check_loss_batch(batch, payload_size));
     return std::vector<Extent>();
@@ -110,11 +152,12 @@ Result<std::vector<Extent>> decode_batch(const pb::Batch& batch, size_t payload_
     total_length += extent.length;
     extents.push_back(extent);
   }
-  ASSIGN_OR_RETURN(const BlockTable blocks, BlockTable::decode(batch.blocks(), payload_size));
-  if (total_length != blocks.get_original_size(payload_size)) {
+  const size_t batch_size = get_batch_size(batch, payload_size);
+  ASSIGN_OR_RETURN(const BlockTable blocks, BlockTable::decode(batch.blocks(), batch_size));
+  if (total_length != blocks.get_original_size(batch_size)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "malformed batch: extents total {} bytes, original_size={}", total_length,
-                      blocks.get_original_size(payload_size));
+                      blocks.get_original_size(batch_size));
   }
   return extents;
 }

@@ -35,10 +35,22 @@ pb::Batch encode_batch(BatchId id, std::span<const Extent> extents,
 // Describes a batch that records `lost_writes`. Its payload is kLossBatchPayload.
 inline constexpr std::string_view kLossBatchPayload = "L";
 pb::Batch encode_loss_batch(BatchId id, const pb::LostWrites& lost_writes);
+// Turns the descriptor of a whole batch, or of another fragment of it, into that of `fragment`.
+void assign_fragment(const pb::Fragment& fragment, std::span<const uint32_t> chunk_checksums,
+                     pb::Batch& batch);
+
+// Checks the limits, and that there is a checksum for each row. Fails with kInvalidArgument.
+Status check_fragment(const pb::Fragment& fragment);
 
 // Checks the descriptor's checksum (kCorrupt), and its limits and that it describes `payload_size`
 // stored bytes (kInvalidArgument). Does not check the payload.
 Result<std::vector<Extent>> decode_batch(const pb::Batch& batch, size_t payload_size);
+
+// Returns the stored size of the whole batch, of which a payload of `payload_size` bytes may be a
+// fragment. The block table refers to it.
+inline size_t get_batch_size(const pb::Batch& batch, size_t payload_size) {
+  return batch.has_fragment() ? batch.fragment().batch_size() : payload_size;
+}
 
 inline BatchId get_batch_id(const pb::Batch& batch) {
   return {batch.layout_id(), batch.transaction(), batch.sequence()};

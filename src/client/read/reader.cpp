@@ -3,8 +3,10 @@
 #include <cstring>
 
 #include "client/copy_limits.h"
+#include "client/read/byte_scatterer.h"
 #include "client/read/lost_bytes.h"
 #include "client/read/replica_read.h"
+#include "client/read/shard_read.h"
 #include "common/checksum.h"
 #include "common/task_group.h"
 #include "protocol/compression/piece_map.h"
@@ -22,7 +24,6 @@ struct ReceivedPayload {
   std::vector<std::span<char>> destinations;
   size_t original_size = 0;
   bool is_intact = false;
-  size_t destination_index = 0;
 
   // Copies no byte that it has not verified.
   void verify_and_scatter() {
@@ -33,12 +34,13 @@ struct ReceivedPayload {
       if (verify_chunk_checksums(bytes, checksums)) expand_and_scatter();
       return;
     }
+    ByteScatterer scatterer(destinations);
     for (size_t offset = 0; offset < bytes.size(); offset += kCopyStepSize) {
       const std::string_view step = bytes.substr(offset, kCopyStepSize);
       is_intact = verify_chunk_checksums(
           step, checksums.subspan(offset / kChecksumChunkSize, count_chunks(step.size())));
       if (!is_intact) return;
-      scatter_bytes(step);
+      scatterer.write_bytes(step);
     }
   }
 
@@ -49,17 +51,7 @@ struct ReceivedPayload {
     is_intact = original.has_value();
     if (!is_intact) return;
     bytes = std::move(*original);
-    scatter_bytes(bytes.get_view());
-  }
-
-  void scatter_bytes(std::string_view bytes) {
-    while (!bytes.empty() && destination_index < destinations.size()) {
-      std::span<char>& destination = destinations[destination_index];
-      const size_t length = bytes.copy(destination.data(), destination.size());
-      bytes.remove_prefix(length);
-      destination = destination.subspan(length);
-      if (destination.empty()) ++destination_index;
-    }
+    ByteScatterer(destinations).write_bytes(bytes.get_view());
   }
 };
 
@@ -100,6 +92,11 @@ Task<Status> read_stripe(Layout& layout, StripeRead& read) {
     co_return Status();
   }
   read.request.set_min_version(min_version);
+  if (layout.get_placement()->scheme.is_erasure_coded()) {
+    CO_ASSIGN_OR_RETURN(const uint64_t version, co_await read_from_shards(layout, read));
+    layout.get_view().observe_version(stripe, version);
+    co_return Status();
+  }
   read.request.set_accepts_blocks(true);
   CorruptionHistory corruption;
   while (true) {

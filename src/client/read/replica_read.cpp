@@ -6,14 +6,9 @@ namespace leasefs::client {
 namespace {
 
 constexpr Duration kReadPlacementPollInterval = 100ms;
-// A replica that reports corruption repairs itself from its peers, so it is asked again.
-constexpr Duration kRepairDelay = 500ms;
 // A read fails once it has found every replica corrupt this many times.
 constexpr int kMaxCorruptPassCount = 3;
-// Earlier hedges are limited to a share of all READs.
-constexpr Duration kLateHedgeDelay = 1s;
-// How often a waiting scattered READ checks that its server still responds.
-constexpr Duration kProbeInterval = 100ms;
+constexpr size_t kFailuresPerRefresh = 4;
 // This many pending READs count as one unit of a server's load.
 constexpr size_t kLoadStep = 2;
 // The same for the replica that prefetches a scattered stripe.
@@ -26,6 +21,7 @@ struct ReplicaCandidate {
   size_t load;
   size_t preference;
   ServerId server_id;
+  uint32_t shard_index;
 
   auto operator<=>(const ReplicaCandidate&) const = default;
 };
@@ -63,9 +59,9 @@ Candidates rank_replicas(const HedgedRead& hedged_read) {
     if (hedged_read.corrupt_servers.contains(replica.server_id)) continue;
     const DataServerLink& link = hedged_read.layout.get_pool().get_link(replica.server_id);
     const size_t load_step = is_scattered && index == 0 ? kScatteredLoadStep : kLoadStep;
-    candidates.push_back({replica.state,
-                          link.is_failing() || !link.is_up() || link.has_missed_probe(),
-                          link.get_pending_read_count() / load_step, index, replica.server_id});
+    candidates.push_back({replica.state, is_suspect(link),
+                          link.get_pending_read_count() / load_step, index, replica.server_id,
+                          replica.shard_index});
   }
   std::ranges::sort(candidates);
   return candidates;
@@ -76,45 +72,28 @@ bool is_first_replica(const Layout& layout, uint32_t stripe, ServerId server_id)
   return !replicas.empty() && replicas.front().server_id == server_id;
 }
 
-// Repeats the READ on one replica until it succeeds or cannot succeed.
-Task<Result<ReplicaReply>> ask_replica(HedgedRead& hedged_read, ServerId server_id) {
+Task<Result<ReplicaReply>> ask_replica(HedgedRead& hedged_read, ReplicaPlacement replica) {
   Layout& layout = hedged_read.layout;
-  pb::Read::Request& request = hedged_read.read.request;
-  Backoff backoff = layout.create_backoff();
-  while (true) {
-    if (!layout.permits(hedged_read.read.range, pb::IOMODE_READ)) {
-      CO_RETURN_IF_ERROR(
-          co_await layout.acquire_segment(hedged_read.read.range, kWholeFile, pb::IOMODE_READ));
-    }
-    std::string ticket = layout.get_ticket();
-    request.set_ticket(ticket);
-    request.set_may_prefetch(is_first_replica(layout, request.stripe(), server_id));
-    const LocalTime start_time = layout.get_runtime().get_time();
-    auto response = co_await layout.get_pool().get_link(server_id).read(request);
-    if (response) {
-      if (response->reply.is_scattered() || hedged_read.read.byte_count >= kMinScatteredReadSize) {
-        layout.get_view().record_large_read(response->reply.is_scattered());
-      }
-      layout.get_pool().record_read_latency(hedged_read.read.byte_count,
-                                            layout.get_runtime().get_time() - start_time);
-      co_return ReplicaReply{server_id, std::move(*response)};
-    }
+  pb::Read::Request request = hedged_read.read.request;
+  request.set_may_prefetch(is_first_replica(layout, request.stripe(), replica.server_id));
+  const auto count_failure = [&hedged_read] {
     ++hedged_read.failure_count;
     hedged_read.changed.notify_all();
-    if (response.error().code == ErrorCode::kCorrupt) co_return tl::unexpected(response.error());
-    // The replicas may have moved, and this client may have missed the callback.
-    if (hedged_read.failure_count % 8 == 0) layout.request_refresh();
-    CO_RETURN_IF_ERROR(co_await prepare_retry(layout, server_id, std::move(response.error()),
-                                              std::move(ticket), backoff));
+  };
+  CO_ASSIGN_OR_RETURN(auto response, co_await read_from_server(layout, replica, hedged_read.read,
+                                                               request, count_failure));
+  if (response.reply.is_scattered() || hedged_read.read.byte_count >= kMinScatteredReadSize) {
+    layout.get_view().record_large_read(response.reply.is_scattered());
   }
+  co_return ReplicaReply{replica.server_id, std::move(response)};
 }
 
-Task<> run_attempt(HedgedRead& hedged_read, ServerId server_id) {
-  auto reply = co_await ask_replica(hedged_read, server_id);
+Task<> run_attempt(HedgedRead& hedged_read, ReplicaPlacement replica) {
+  auto reply = co_await ask_replica(hedged_read, replica);
   while (has_error(reply, ErrorCode::kCorrupt)) {
-    hedged_read.corrupt_servers.insert(server_id);
-    co_await sleep_for(hedged_read.layout.get_runtime(), kRepairDelay);
-    reply = co_await ask_replica(hedged_read, server_id);
+    hedged_read.corrupt_servers.insert(replica.server_id);
+    co_await sleep_for(hedged_read.layout.get_runtime(), kReadRepairDelay);
+    reply = co_await ask_replica(hedged_read, replica);
   }
   if (!hedged_read.outcome) hedged_read.outcome = std::move(reply);
   hedged_read.changed.notify_all();
@@ -133,7 +112,7 @@ Task<> wait_before_hedge(HedgedRead& hedged_read, ServerId server_id) {
   while (true) {
     const bool is_scattered = is_presumed_scattered(hedged_read);
     const Duration interval =
-        is_scattered ? kProbeInterval
+        is_scattered ? kReadProbeInterval
                      : std::min(pool.get_hedge_delay(hedged_read.read.byte_count), kLateHedgeDelay);
     if (co_await hedged_read.changed.wait(interval) || hedged_read.outcome) break;
     waited += interval;
@@ -143,7 +122,7 @@ Task<> wait_before_hedge(HedgedRead& hedged_read, ServerId server_id) {
     if (is_scattered) {
       // A READ that waits for a prefetch takes far longer than the mean of cached ones.
       DataServerLink& link = pool.get_link(server_id);
-      link.probe_read_channel(kProbeInterval);
+      link.probe_read_channel(kReadProbeInterval);
       if (!link.has_missed_probe()) continue;
     }
     if (pool.claim_early_hedge()) break;
@@ -152,6 +131,46 @@ Task<> wait_before_hedge(HedgedRead& hedged_read, ServerId server_id) {
 
 }  // namespace
 
+bool is_suspect(const DataServerLink& link) {
+  return link.is_failing() || !link.is_up() || link.has_missed_probe();
+}
+
+Task<Status> CorruptionHistory::start_next_pass(Runtime& runtime, std::string_view problem) {
+  if (++pass_count == kMaxCorruptPassCount)
+    co_return make_error(ErrorCode::kCorrupt, "{}", problem);
+  server_ids.clear();
+  co_await sleep_for(runtime, kReadRepairDelay);
+  co_return Status();
+}
+
+Task<Result<rpc::Response<pb::Read>>> read_from_server(Layout& layout, ReplicaPlacement replica,
+                                                       const StripeRead& read,
+                                                       pb::Read::Request& request,
+                                                       absl::FunctionRef<void()> on_failure) {
+  request.set_shard_index(replica.shard_index);
+  Backoff backoff = layout.create_backoff();
+  for (size_t failure_count = 1;; ++failure_count) {
+    if (!layout.permits(read.range, pb::IOMODE_READ)) {
+      CO_RETURN_IF_ERROR(co_await layout.acquire_segment(read.range, kWholeFile, pb::IOMODE_READ));
+    }
+    std::string ticket = layout.get_ticket();
+    request.set_ticket(ticket);
+    const LocalTime start_time = layout.get_runtime().get_time();
+    auto response = co_await layout.get_pool().get_link(replica.server_id).read(request);
+    if (response) {
+      layout.get_pool().record_read_latency(read.byte_count,
+                                            layout.get_runtime().get_time() - start_time);
+      co_return response;
+    }
+    on_failure();
+    if (response.error().code == ErrorCode::kCorrupt) co_return response;
+    // The replicas may have moved, and this client may have missed the callback.
+    if (failure_count % kFailuresPerRefresh == 0) layout.request_refresh();
+    CO_RETURN_IF_ERROR(co_await prepare_retry(
+        layout, replica.server_id, std::move(response.error()), std::move(ticket), backoff));
+  }
+}
+
 Task<Result<ReplicaReply>> read_from_replicas(Layout& layout, StripeRead& read,
                                               CorruptionHistory& corruption) {
   while (layout.get_status()) {
@@ -159,17 +178,14 @@ Task<Result<ReplicaReply>> read_from_replicas(Layout& layout, StripeRead& read,
     HedgedRead hedged_read{layout, read, corruption.server_ids, Condition(layout.get_runtime())};
     const Candidates candidates = rank_replicas(hedged_read);
     if (candidates.empty()) {
-      if (++corruption.pass_count == kMaxCorruptPassCount) {
-        co_return make_error(ErrorCode::kCorrupt,
-                             "every replica is corrupt or lacks committed data");
-      }
-      corruption.server_ids.clear();
-      co_await sleep_for(layout.get_runtime(), kRepairDelay);
+      CO_RETURN_IF_ERROR(co_await corruption.start_next_pass(
+          layout.get_runtime(), "every replica is corrupt or lacks committed data"));
       continue;
     }
     for (const ReplicaCandidate& candidate : candidates) {
       const size_t failure_count = hedged_read.failure_count;
-      hedged_read.attempts.spawn(run_attempt(hedged_read, candidate.server_id));
+      hedged_read.attempts.spawn(
+          run_attempt(hedged_read, {candidate.server_id, candidate.state, candidate.shard_index}));
       if (!hedged_read.outcome && hedged_read.failure_count == failure_count &&
           &candidate != &candidates.back()) {
         co_await wait_before_hedge(hedged_read, candidate.server_id);

@@ -1,14 +1,17 @@
 #include "client/write/batch_sender.h"
 
 #include "client/session/retry.h"
+#include "protocol/erasure/batch_split.h"
 
 namespace leasefs::client {
 
 // One batch on its way to one server. Destroying it abandons the call.
 struct BatchSender::Delivery {
-  Delivery(ServerId server_id, const Backoff& backoff) : server_id(server_id), backoff(backoff) {}
+  Delivery(const ReplicaPlacement& replica, const Backoff& backoff)
+      : server_id(replica.server_id), shard_index(replica.shard_index), backoff(backoff) {}
 
   ServerId server_id;
+  uint32_t shard_index;
   Backoff backoff;
   std::string ticket;                   // Of the latest transmission.
   uint64_t epoch = 0;                   // Of that ticket.
@@ -19,8 +22,7 @@ struct BatchSender::Delivery {
 struct BatchSender::BatchReplication {
   PendingBatch& batch;
   uint32_t stripe = 0;
-  pb::Batch descriptor;
-  BufferList payload;
+  std::vector<EncodedBatch> fragments;  // By shard index; the whole batch for mirrors.
   std::list<Delivery> deliveries;
 };
 
@@ -41,6 +43,18 @@ void add_acknowledgement(Acknowledgements& acknowledged, uint64_t incarnation, u
 uint64_t select_send_group(FileId file_id, uint32_t stripe, const PendingBatch& batch) {
   constexpr size_t kMaxGroupedBatchSize = 128 * kKiB;
   return batch.builder.get_size() <= kMaxGroupedBatchSize ? file_id * kMaxStripeCount + stripe : 0;
+}
+
+Task<std::vector<EncodedBatch>> create_fragments(Runtime& runtime, EncodedBatch batch,
+                                                 RedundancyScheme scheme) {
+  if (!scheme.is_erasure_coded() || get_total_size(batch.payload) < kMinParallelBytes) {
+    co_return split_batch(std::move(batch), scheme);
+  }
+  const auto fragments = std::make_shared<std::vector<EncodedBatch>>();
+  co_await run_in_parallel(runtime, [fragments, batch = std::move(batch), scheme]() mutable {
+    *fragments = split_batch(std::move(batch), scheme);
+  });
+  co_return std::move(*fragments);
 }
 
 }  // namespace
@@ -93,22 +107,26 @@ Task<> BatchSender::replicate_batch(std::shared_ptr<Transaction> transaction, ui
   const auto permit = co_await layout_.get_pool().get_replication_permits().acquire(1, group);
   if (!layout_.get_status()) co_return;
 
-  BatchReplication replication{.batch = *batch, .stripe = stripe};
+  EncodedBatch encoded;
   const BatchId id{layout_.get_id(), transaction->number, sequence};
   if (batch->lost_writes) {
-    replication.descriptor = encode_loss_batch(id, *batch->lost_writes);
-    replication.payload = {Buffer::copy_from(kLossBatchPayload)};
+    encoded.descriptor = encode_loss_batch(id, *batch->lost_writes);
+    encoded.payload = {Buffer::copy_from(kLossBatchPayload)};
   } else {
-    replication.descriptor = co_await batch->builder.encode_descriptor(layout_.get_runtime(), id);
-    replication.payload = batch->builder.take_payload();
+    encoded.descriptor = co_await batch->builder.encode_descriptor(layout_.get_runtime(), id);
+    encoded.payload = batch->builder.take_payload();
   }
   BatchCompressor& compressor = layout_.get_pool().get_compressor();
   if (!batch->lost_writes &&
-      compressor.should_compress(replication.payload, layout_.get_placement()->compression)) {
-    co_await compressor.compress_batch(replication.descriptor, replication.payload,
+      compressor.should_compress(encoded.payload, layout_.get_placement()->compression)) {
+    co_await compressor.compress_batch(encoded.descriptor, encoded.payload,
                                        layout_.get_placement()->stripe_unit,
                                        layout_.get_placement()->compression);
   }
+  const size_t stored_size = get_total_size(encoded.payload);
+  BatchReplication replication{.batch = *batch, .stripe = stripe};
+  replication.fragments = co_await create_fragments(layout_.get_runtime(), std::move(encoded),
+                                                    layout_.get_placement()->scheme);
   const LocalTime start_time = layout_.get_runtime().get_time();
   while (layout_.get_status() && !update_deliveries(replication) && layout_.get_status()) {
     co_await batch->changed.wait();
@@ -116,7 +134,7 @@ Task<> BatchSender::replicate_batch(std::shared_ptr<Transaction> transaction, ui
   if (!layout_.get_status()) co_return;
 
   if (!batch->lost_writes)
-    compressor.record_delivery(batch->builder.get_size(), get_total_size(replication.payload),
+    compressor.record_delivery(batch->builder.get_size(), stored_size,
                                layout_.get_runtime().get_time() - start_time);
   StripeWrites& writes = transaction->stripes.at(stripe);
   for (const Delivery& delivery : replication.deliveries) {
@@ -124,7 +142,7 @@ Task<> BatchSender::replicate_batch(std::shared_ptr<Transaction> transaction, ui
                         delivery.epoch);
   }
   transaction->written_bytes += batch->builder.get_size();
-  if (!batch->lost_writes) transaction->compressed_bytes += get_total_size(replication.payload);
+  if (!batch->lost_writes) transaction->compressed_bytes += stored_size;
   if (--transaction->unacknowledged_count == 0) drained_.notify_all();
 }
 
@@ -144,6 +162,7 @@ bool BatchSender::update_deliveries(BatchReplication& replication) {
     const auto replica =
         std::ranges::find(stripe.replicas, delivery.server_id, &ReplicaPlacement::server_id);
     return replica == stripe.replicas.end() || !replica->is_writable() ||
+           replica->shard_index != delivery.shard_index ||
            (delivery.incarnation && delivery.epoch < stripe.changed_epoch);
   });
   for (const ReplicaPlacement& replica : stripe.replicas) {
@@ -151,7 +170,7 @@ bool BatchSender::update_deliveries(BatchReplication& replication) {
         std::ranges::count(replication.deliveries, replica.server_id, &Delivery::server_id) > 0) {
       continue;
     }
-    Delivery& delivery = replication.deliveries.emplace_back(replica.server_id, backoff);
+    Delivery& delivery = replication.deliveries.emplace_back(replica, backoff);
     delivery.scope.spawn(deliver_batch(replication, delivery));
   }
   if (replication.deliveries.empty()) {
@@ -199,9 +218,10 @@ Task<Result<uint64_t>> BatchSender::transmit_batch(BatchReplication& replication
     if (link.needs_ticket_renewal()) renewal_scope.spawn(renew_ticket(delivery));
     return delivery.ticket;
   };
+  const EncodedBatch& fragment = replication.fragments.at(delivery.shard_index);
   co_return co_await link.write_part({.stripe = replication.stripe,
-                                      .batch = &replication.descriptor,
-                                      .payload = &replication.payload,
+                                      .batch = &fragment.descriptor,
+                                      .payload = &fragment.payload,
                                       .is_urgent = is_urgent_,
                                       .ticket_lifetime = layout_.get_lease()->get_duration(),
                                       .take_ticket = std::cref(take_ticket)});

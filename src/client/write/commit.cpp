@@ -15,6 +15,7 @@ constexpr Duration kMaxLossRefusalDuration = 5s;
 struct StripeReplica {
   uint32_t stripe;
   ServerId server_id;
+  uint32_t shard_index;
 };
 
 void discard_acknowledgements(Transaction& transaction, ServerId server_id) {
@@ -35,7 +36,7 @@ DurabilityProof collect_proof(const Placement& placement, Transaction& transacti
       const Acknowledgements acknowledged = writes.acknowledgements[replica.server_id];
       if (acknowledged.batch_count != writes.sealed_count ||
           acknowledged.epoch < placement.stripes[stripe].changed_epoch) {
-        proof.unconfirmed.push_back({stripe, replica.server_id});
+        proof.unconfirmed.push_back({stripe, replica.server_id, replica.shard_index});
         continue;
       }
       const auto entry =
@@ -54,6 +55,7 @@ Task<Status> confirm_replica(Layout& layout, Transaction& transaction, StripeRep
   StripeWrites& writes = transaction.stripes.at(replica.stripe);
   pb::Confirm::Request request;
   request.set_stripe(replica.stripe);
+  request.set_shard_index(replica.shard_index);
   request.set_transaction(transaction.number);
   request.set_batch_count(writes.sealed_count);
   while (true) {

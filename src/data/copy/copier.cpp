@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <bit>
+
 #include "data/copy/local_repair.h"
 #include "data/replica/compaction.h"
 #include "data/replica/data_verification.h"
@@ -24,6 +26,10 @@ constexpr Duration kCompletePeerTimeout = 500ms;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 2s;
 
+Status make_peer_error(const std::string& server_name, const Error& error) {
+  return make_error(error.code, "peer {}: {}", server_name, error.message);
+}
+
 }  // namespace
 
 // Asks all peers at once and uses them in the order of their replies, complete ones first, so a
@@ -31,11 +37,11 @@ constexpr Duration kMaxRetryDelay = 2s;
 struct Copier::Round {
   ~Round() {
     for (const Source& source : opened_sources) {
-      if (source.reply) CopySession::close_session(*source.channel, source.reply->session_id());
+      if (source.reply) PeerSession::close_session(*source.channel, source.reply->session_id());
     }
   }
 
-  CopySession::Target target;
+  CopyTarget target;
   Job& job;
   Condition source_opened;
   Replica::CopyRound result;
@@ -95,7 +101,7 @@ void Copier::update_peers(const pb::FileUpdate& update) {
   for (const pb::ReplicaUpdate& replica : update.replicas()) {
     bool has_new_source = false;
     for (const pb::ServerAddress& address : replica.peers()) has_new_source |= update_peer(address);
-    const auto entry = jobs_.find({update.file_id(), replica.stripe()});
+    const auto entry = jobs_.find(get_replica_key(update, replica));
     if (entry == jobs_.end() || !entry->second.retry_signal) continue;
     Job& job = entry->second;
     if (has_new_source || update.epoch() > job.epoch) job.retry_signal->set_value(true);
@@ -189,8 +195,8 @@ Task<Status> Copier::run_round(Replica& replica, Job& job) {
   job.epoch = assignment.epoch;
   if (!replica.needs_copy()) co_return Status();
   const auto round = std::make_shared<Round>(
-      CopySession::Target{server_, transfer_budget_, replica, *store}, job,
-      Condition(server_.runtime), replica.start_copy_round(), std::move(corrupt_extents));
+      CopyTarget{server_, transfer_budget_, replica, *store}, job, Condition(server_.runtime),
+      replica.start_copy_round(), std::move(corrupt_extents));
   round->has_extents = replica.is_behind() || !round->corrupt_extents.empty();
   round->required_source_ids = assignment.required_source_ids;
   round->result.may_have_missed_bytes = server_.shared.has_missing_disk;
@@ -201,29 +207,122 @@ Task<Status> Copier::run_round(Replica& replica, Job& job) {
   request.set_epoch(assignment.epoch);
   request.set_needs_extents(round->has_extents);
   if (round->has_extents) request.set_desired_version(assignment.version);
-  for (const ServerId peer_id : assignment.peer_ids) {
-    scope_.spawn(open_source(peer_id, request, round));
+  const size_t peer_count = assignment.peer_ids.size();
+  for (size_t i = 0; i < peer_count; ++i) {
+    if (assignment.is_erasure_coded()) request.set_shard_index(assignment.peer_shard_indexes[i]);
+    scope_.spawn(open_source(assignment.peer_ids[i], request, round));
   }
   round->update_result();
 
-  Status status = make_error(ErrorCode::kNotReady, "no peer has the missing data");
-  size_t exhausted_peer_count = 0;
-  for (size_t i = 0; i < assignment.peer_ids.size() && !round->is_done(); ++i) {
-    Source source = co_await round->take_source(assignment.peer_ids.size() - i);
-    const std::string name = source.server_name;
-    if (const Status outcome = co_await copy_from_peer(*round, std::move(source)); !outcome) {
-      status = make_error(outcome.error().code, "peer {}: {}", name, outcome.error().message);
-    } else {
-      ++exhausted_peer_count;
-    }
+  Status status;
+  if (assignment.is_erasure_coded()) {
+    status = co_await copy_from_shards(*round, peer_count);
+  } else {
+    status = co_await copy_from_mirrors(*round, peer_count);
   }
   if (!round->corrupt_extents.empty()) {
     std::ignore = co_await repair_locally(*store, std::move(round->corrupt_extents), *store);
     std::ignore = co_await store->find_corrupt_extents();
   }
-  round->result.has_exhausted_peers = exhausted_peer_count == assignment.peer_ids.size();
   if (store == replica.get_store()) replica.finish_copy_round(round->result);
-  co_return round->is_done() ? Status() : status;
+  if (round->is_done()) co_return Status();
+  co_return status ? make_error(ErrorCode::kNotReady, "no peer has the missing data") : status;
+}
+
+Task<Status> Copier::copy_from_mirrors(Round& round, size_t peer_count) {
+  Status status;
+  size_t exhausted_peer_count = 0;
+  for (size_t i = 0; i < peer_count && !round.is_done(); ++i) {
+    Source source = co_await round.take_source(peer_count - i);
+    const std::string name = source.server_name;
+    if (const Status outcome = co_await copy_from_peer(round, std::move(source)); !outcome) {
+      status = make_peer_error(name, outcome.error());
+    } else {
+      ++exhausted_peer_count;
+    }
+  }
+  round.result.has_exhausted_peers = exhausted_peer_count == peer_count;
+  co_return status;
+}
+
+// A row needs several peers, so this waits for all replies. The call to a peer that hangs ends when
+// the metadata server deems it down.
+Task<Status> Copier::copy_from_shards(Round& round, size_t peer_count) {
+  while (round.opened_sources.size() < peer_count) co_await round.source_opened.wait();
+  Status peer_status;
+  std::vector<Source> peers;
+  ShardSources sources;
+  for (Source& peer : std::exchange(round.opened_sources, {})) {
+    if (!peer.reply) {
+      peer_status = make_peer_error(peer.server_name, peer.reply.error());
+      continue;
+    }
+    round.result.may_have_missed_bytes |= peer.reply->has_missing_disk();
+    if (peer.reply->session_id() != 0) {
+      sources.emplace_back(server_.runtime, peer.channel, peer.shard_index, *peer.reply);
+    }
+    peers.push_back(std::move(peer));
+  }
+  ShardCopy copy(round.target, sources);
+  const absl::Cleanup on_exit = [&] {
+    round.result.may_have_missed_bytes |= copy.may_have_missed_bytes();
+  };
+  if (Status status = co_await copy_shard_batches(round, copy, sources, peers); !status) {
+    peer_status = std::move(status);
+  }
+  ReplicaStore& store = round.target.store;
+  const auto get_rank = [](const ShardSource& source) {
+    return std::pair(source.status.has_value(), source.reply.summary().version());
+  };
+  // A peer with an earlier version has the later batches as uncommitted ones.
+  const auto latest = std::ranges::max_element(sources, {}, get_rank);
+  if (round.has_extents && round.target.replica.is_behind() && latest != sources.end() &&
+      latest->reply.summary().version() > store.get_version()) {
+    co_await free_abandoned_segments(round.job);
+    CO_RETURN_IF_ERROR(co_await copy.copy_committed_state(*latest, round.job.staged));
+    round.corrupt_extents = co_await store.find_corrupt_extents();
+  }
+  if (!round.corrupt_extents.empty()) {
+    const Status status = co_await copy.repair_fragments();
+    round.corrupt_extents = co_await store.find_corrupt_extents();
+    CO_RETURN_IF_ERROR(status);
+  }
+  round.result.has_exhausted_peers = peer_status.has_value();
+  co_return peer_status;
+}
+
+Task<Status> Copier::copy_shard_batches(Round& round, ShardCopy& copy, ShardSources& sources,
+                                        const std::vector<Source>& peers) {
+  const Assignment assignment = round.target.replica.get_assignment();
+  const uint32_t own_index = round.target.replica.get_key().shard_index;
+  Status status;
+  auto next_source = sources.begin();
+  // The shards whose peers have every batch that a client may have freed.
+  ShardMask reliable_shards = 0;
+  for (const Source& peer : peers) {
+    const bool has_replica = peer.reply->session_id() != 0;
+    if (has_replica) {
+      const Status outcome = co_await copy.copy_batches(*next_source++);
+      if (!outcome) {
+        status = make_peer_error(peer.server_name, outcome.error());
+        continue;
+      }
+    }
+    --round.uncopied_peer_count;
+    if (peer.is_up) --round.uncopied_up_count;
+    if ((has_replica && !peer.reply->is_incomplete()) ||
+        std::ranges::count(round.required_source_ids, peer.server_id) > 0) {
+      reliable_shards |= get_shard_bit(peer.shard_index);
+    }
+  }
+  if ((reliable_shards & get_shard_bit(own_index)) != 0 ||
+      std::cmp_greater_equal(std::popcount(reliable_shards), assignment.data_shard_count)) {
+    round.required_source_ids.clear();
+  }
+  round.update_result();
+  round.result.has_enough_sources &= status.has_value();
+  round.target.replica.notify_batches_copied();
+  co_return status;
 }
 
 Task<> Copier::open_source(ServerId peer_id, pb::OpenCopy::Request request,
@@ -233,7 +332,8 @@ Task<> Copier::open_source(ServerId peer_id, pb::OpenCopy::Request request,
     peer.channel = rpc::Channel::create(server_.runtime,
                                         server_.network.connect(peer.address.address()), nullptr);
   }
-  Source source{peer_id, peer.address.name(), peer.address.is_up(), peer.channel};
+  Source source{peer_id, peer.address.name(), peer.address.is_up(), request.shard_index(),
+                peer.channel};
   ++round.lock()->uncopied_peer_count;
   if (source.is_up) ++round.lock()->uncopied_up_count;
   request.set_server_name(source.server_name);
@@ -249,7 +349,7 @@ Task<> Copier::open_source(ServerId peer_id, pb::OpenCopy::Request request,
     running_round->opened_sources.push_back(std::move(source));
     running_round->source_opened.notify_all();
   } else if (source.reply) {
-    CopySession::close_session(*source.channel, source.reply->session_id());
+    PeerSession::close_session(*source.channel, source.reply->session_id());
   }
 }
 
@@ -279,9 +379,7 @@ Task<Status> Copier::copy_from_peer(Round& round, Source source) {
 
   CO_ASSIGN_OR_RETURN(RecordSummary summary, decode_summary(reply.summary()));
   if (replica.is_behind() && summary.version > store.get_version()) {
-    if (!std::exchange(round.job.has_freed_segments, true)) {
-      co_await free_abandoned_segments(round.job.staged_store.lock());
-    }
+    co_await free_abandoned_segments(round.job);
     CO_RETURN_IF_ERROR(co_await session.copy_committed_state(std::move(summary), round.job.staged));
     round.corrupt_extents = co_await store.find_corrupt_extents();
   }
@@ -292,7 +390,9 @@ Task<Status> Copier::copy_from_peer(Round& round, Source source) {
   co_return status;
 }
 
-Task<> Copier::free_abandoned_segments(StorePointer store) {
+Task<> Copier::free_abandoned_segments(Job& job) {
+  if (std::exchange(job.has_freed_segments, true)) co_return;
+  StorePointer store = job.staged_store.lock();
   // A replica without committed data has little to relocate.
   const auto mode = store->get_version() == 0 ? CompactionMode::kBusy : CompactionMode::kDeadOnly;
   // After a failure the copy needs more space, and may still succeed.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "data/copy/copy_session.h"
+#include "data/copy/shard_copy.h"
 
 namespace leasefs::data {
 
@@ -38,6 +39,7 @@ class Copier {
     ServerId server_id = 0;
     std::string server_name;
     bool is_up = false;
+    uint32_t shard_index = 0;
     rpc::ChannelPointer channel;
     Result<pb::OpenCopy::Reply> reply;
   };
@@ -51,9 +53,15 @@ class Copier {
   Task<> run_job(ReplicaKey key, size_t& running_count);
   Task<Status> run_round(Replica& replica, Job& job);
   Task<> open_source(ServerId peer_id, pb::OpenCopy::Request request, std::weak_ptr<Round> round);
+  // These two return the error of a peer, if there was one.
+  Task<Status> copy_from_mirrors(Round& round, size_t peer_count);
+  Task<Status> copy_from_shards(Round& round, size_t peer_count);
   Task<Status> copy_from_peer(Round& round, Source source);
-  // Frees what was fetched into `store` before a restart, and is not staged.
-  Task<> free_abandoned_segments(StorePointer store);
+  // Sets the round's result from the peers that have answered.
+  static Task<Status> copy_shard_batches(Round& round, ShardCopy& copy, ShardSources& sources,
+                                         const std::vector<Source>& peers);
+  // Frees, once, what was fetched before a restart, and is not staged.
+  Task<> free_abandoned_segments(Job& job);
 
   DiskContext& server_;
   Semaphore transfer_budget_;

@@ -7,18 +7,6 @@
 namespace leasefs::data {
 namespace {
 
-constexpr Duration kCopyCallTimeout = 20s;
-constexpr Duration kDeferralDelay = 200ms;
-constexpr size_t kPipelineDepth = 24;
-constexpr uint64_t kMaxFetchSize = kMiB;
-constexpr uint64_t kMinTransferSize = 16 * kKiB;
-// Under a rate limit transfers shrink, so that sessions take turns long before they expire.
-constexpr uint64_t kMinTransfersPerSecond = 8;
-
-BatchId get_entry_id(const pb::ListBatches::Entry& entry) {
-  return {entry.layout_id(), entry.transaction(), entry.sequence()};
-}
-
 template <typename M>
 Result<Buffer> get_payload(const rpc::Response<M>& response, uint64_t expected_size) {
   const uint64_t size = get_total_size(response.payload);
@@ -45,91 +33,20 @@ void replace_lost_extents(const ReplicaImage& local, ExtentIndex& index) {
 
 }  // namespace
 
-CopySession::~CopySession() {
-  close_session(*channel_, session_id_);
-}
-
-void CopySession::close_session(rpc::Channel& channel, uint64_t session_id) {
-  pb::CloseCopy::Request request;
-  request.set_session_id(session_id);
-  std::ignore = channel.call<pb::CloseCopy>(request, kCopyCallTimeout);
-}
-
-template <typename M>
-Future<Result<rpc::Response<M>>> CopySession::call_source(typename M::Request request) {
-  request.set_session_id(session_id_);
-  return channel_->call<M>(request, kCopyCallTimeout);
-}
-
-template <typename M>
-Task<Result<rpc::Response<M>>> CopySession::fetch_from_source(typename M::Request request,
-                                                              uint64_t byte_count) {
-  const Semaphore::Permit permit = co_await fetch_window_.admit_fetch(byte_count);
-  // Otherwise each waiting fetch would take its own timeout after a source has stopped answering.
-  CO_RETURN_IF_ERROR(fetch_status_);
-  auto response = co_await call_source<M>(std::move(request));
-  if (response) fetch_window_.record_reply(byte_count);
-  if (has_error(response, ErrorCode::kTimeout)) fetch_status_ = tl::unexpected(response.error());
-  co_return response;
-}
-
-uint64_t CopySession::get_transfer_size() const {
-  const uint64_t limit = target_.server.write_load.get_copy_limit();
-  if (limit == 0 || target_.replica.is_copy_urgent()) return kMaxFetchSize;
-  return std::clamp(limit / kMinTransfersPerSecond, kMinTransferSize, kMaxFetchSize);
-}
-
-Task<Status> CopySession::run_transfer(uint64_t byte_count, std::function<Task<Status>()> attempt) {
-  co_await target_.server.write_load.pace_copy(byte_count, [this] {
-    return target_.replica.is_copy_urgent() || target_.store.get_log().is_closed();
-  });
-  while (true) {
-    CO_RETURN_IF_ERROR(target_.store.get_log().get_status());
-    Semaphore::Permit permit = co_await target_.transfer_budget.acquire(byte_count);
-    Status status = co_await attempt();
-    if (!has_error(status, ErrorCode::kRetryLater)) co_return status;
-    permit = {};
-    co_await sleep_for(target_.server.runtime, kDeferralDelay);
-  }
-}
-
-void CopySession::count_copied_bytes(uint64_t byte_count) const {
-  target_.server.metrics.copied_bytes.Increment(byte_count);
-  if (target_.replica.is_copy_urgent()) ++target_.server.replicas.get_context().urgent_copy_count;
-}
-
 Task<Status> CopySession::copy_batches() {
-  CO_ASSIGN_OR_RETURN(auto transfers, co_await plan_batch_transfers());
-  TaskGroup pipeline(target_.server.runtime, kPipelineDepth);
-  for (const BatchTransfer& transfer : transfers) {
+  CO_ASSIGN_OR_RETURN(auto transfers, co_await peer_.plan_batch_transfers(
+                                          target_.get_transfer_size(), [this](BatchId id) {
+                                            return !target_.store.has_batch(id);
+                                          }));
+  TaskGroup pipeline(target_.server.runtime, CopyTarget::kPipelineDepth);
+  for (const PeerSession::BatchTransfer& transfer : transfers) {
     const auto attempt = [this, &transfer] { return transfer_batches(transfer); };
-    co_await pipeline.start_task(run_transfer(transfer.byte_count, attempt));
+    co_await pipeline.start_task(target_.run_transfer(transfer.byte_count, attempt));
   }
   co_return co_await pipeline.finish();
 }
 
-Task<Result<std::vector<CopySession::BatchTransfer>>> CopySession::plan_batch_transfers() {
-  std::vector<BatchTransfer> transfers;
-  pb::ListBatches::Request request;
-  for (uint64_t index = 0;; request.set_first_index(index)) {
-    CO_ASSIGN_OR_RETURN(const auto response, co_await call_source<pb::ListBatches>(request));
-    if (response.reply.entries().empty()) co_return transfers;
-    for (const pb::ListBatches::Entry& entry : response.reply.entries()) {
-      const uint64_t entry_index = index++;
-      if (target_.store.has_batch(get_entry_id(entry))) continue;
-      if (transfers.empty() ||
-          transfers.back().byte_count + entry.payload_size() > get_transfer_size() ||
-          transfers.back().extent_count + entry.extent_count() > kMaxExtentCount) {
-        transfers.emplace_back();
-      }
-      transfers.back().batches.emplace_back(entry_index, entry);
-      transfers.back().byte_count += entry.payload_size();
-      transfers.back().extent_count += entry.extent_count();
-    }
-  }
-}
-
-Task<Status> CopySession::transfer_batches(const BatchTransfer& transfer) {
+Task<Status> CopySession::transfer_batches(const PeerSession::BatchTransfer& transfer) {
   pb::FetchBatches::Request request;
   request.set_is_background(!target_.replica.is_copy_urgent());
   std::vector<uint32_t> sizes;
@@ -141,7 +58,7 @@ Task<Status> CopySession::transfer_batches(const BatchTransfer& transfer) {
   }
   if (sizes.empty()) co_return Status();
   CO_ASSIGN_OR_RETURN(auto response,
-                      co_await fetch_from_source<pb::FetchBatches>(request, byte_count));
+                      co_await peer_.fetch_from_source<pb::FetchBatches>(request, byte_count));
   CO_ASSIGN_OR_RETURN(const Buffer payload, get_payload(response, byte_count));
   auto& batches = *response.reply.mutable_batches();
   if (batches.size() != std::ssize(sizes)) {
@@ -151,21 +68,10 @@ Task<Status> CopySession::transfer_batches(const BatchTransfer& transfer) {
   std::vector<Task<Status>> tasks;
   uint64_t offset = 0;
   for (int i = 0; i < batches.size(); offset += sizes[i++]) {
-    tasks.push_back(store_batch(std::move(batches[i]), payload.get_slice(offset, sizes[i])));
+    tasks.push_back(
+        target_.store_batch(std::move(batches[i]), payload.get_slice(offset, sizes[i])));
   }
   co_return co_await wait_for_all(target_.server.runtime, std::move(tasks));
-}
-
-Task<Status> CopySession::store_batch(pb::Batch batch, Buffer payload) {
-  CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, decode_batch(batch, payload.size()));
-  CO_RETURN_IF_ERROR(
-      co_await verify_payload(target_.server.storage, payload, batch.chunk_checksums()));
-  if (target_.store.has_batch(get_batch_id(batch))) co_return Status();
-  CO_RETURN_IF_ERROR(target_.server.storage.check_copy_space(payload.size()));
-  CO_RETURN_IF_ERROR(
-      co_await target_.store.append_batch(std::move(batch), std::move(extents), payload));
-  count_copied_bytes(payload.size());
-  co_return Status();
 }
 
 Task<Status> CopySession::copy_committed_state(RecordSummary summary, ExtentIndex& staged) {
@@ -174,7 +80,9 @@ Task<Status> CopySession::copy_committed_state(RecordSummary summary, ExtentInde
   auto kept = std::make_shared<ExtentIndex>(std::exchange(staged, {}));
   std::shared_ptr<const ExtentIndex> local = co_await collect_local_extents(kept);
   const auto index = std::make_shared<ExtentIndex>();
-  Status status = co_await assemble_index(*local, *index);
+  Status status = co_await peer_.list_extents([&](StoredExtents page, const auto& /*reply*/) {
+    return add_extents(std::move(page), *local, *index);
+  });
   const uint64_t local_extent_count = local->get_extent_count();
   storage.release_extents(local_extent_count, std::move(local));
   if (status && index->has_lost_extents()) {
@@ -213,31 +121,21 @@ Task<std::shared_ptr<const ExtentIndex>> CopySession::collect_local_extents(
   co_return local;
 }
 
-Task<Status> CopySession::assemble_index(const ExtentIndex& local, ExtentIndex& index) {
-  pb::ListExtents::Request request;
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const auto response, co_await call_source<pb::ListExtents>(request));
-    CO_ASSIGN_OR_RETURN(const StoredExtents page, decode_extents(response.reply.extents()));
-    if (page.empty()) co_return Status();
-    if (page.front().offset < request.start_offset()) {
-      co_return make_error(ErrorCode::kCorrupt, "the peer listed offset {} after offset {}",
-                           page.front().offset, request.start_offset());
-    }
-    request.set_start_offset(page.back().get_range().end);
-    StoredExtents present;
-    StoredExtents missing;
-    for (const StoredExtent& extent : page) local.match_extent(extent, present, missing);
-    for (const StoredExtent& extent : present) index.insert(extent);
-    CO_RETURN_IF_ERROR(co_await fetch_extents(missing, index));
-  }
+Task<Status> CopySession::add_extents(StoredExtents page, const ExtentIndex& local,
+                                      ExtentIndex& index) {
+  StoredExtents present;
+  StoredExtents missing;
+  for (const StoredExtent& extent : page) local.match_extent(extent, present, missing);
+  for (const StoredExtent& extent : present) index.insert(extent);
+  co_return co_await fetch_extents(missing, index);
 }
 
 Task<Status> CopySession::fetch_extents(const StoredExtents& extents, ExtentIndex& fetched) {
-  TaskGroup pipeline(target_.server.runtime, kPipelineDepth);
+  TaskGroup pipeline(target_.server.runtime, CopyTarget::kPipelineDepth);
   for (ExtentCursor cursor(extents); cursor.has_extents() && !pipeline.has_failed();) {
-    const StoredExtents taken = cursor.take_extents(get_transfer_size());
+    const StoredExtents taken = cursor.take_extents(target_.get_transfer_size());
     const auto attempt = [this, taken, &fetched] { return transfer_extents(taken, fetched); };
-    co_await pipeline.start_task(run_transfer(get_total_length(taken), attempt));
+    co_await pipeline.start_task(target_.run_transfer(get_total_length(taken), attempt));
   }
   co_return co_await pipeline.finish();
 }
@@ -248,7 +146,7 @@ Task<Result<rpc::Response<pb::FetchExtents>>> CopySession::fetch_available_exten
     pb::FetchExtents::Request request;
     *request.mutable_extents() = encode_extents(extents);
     request.set_is_background(!target_.replica.is_copy_urgent());
-    CO_ASSIGN_OR_RETURN(auto response, co_await fetch_from_source<pb::FetchExtents>(
+    CO_ASSIGN_OR_RETURN(auto response, co_await peer_.fetch_from_source<pb::FetchExtents>(
                                            request, get_total_length(extents)));
     CO_ASSIGN_OR_RETURN(const StoredExtents parts, decode_extents(response.reply.unavailable()));
     if (parts.empty()) co_return response;
@@ -283,7 +181,7 @@ Task<Status> CopySession::transfer_extents(StoredExtents extents, ExtentIndex& f
   CO_ASSIGN_OR_RETURN(extents,
                       co_await target_.store.append_extents(std::move(extents), std::move(data)));
   for (const StoredExtent& extent : extents) fetched.insert(extent);
-  count_copied_bytes(byte_count);
+  target_.count_copied_bytes(byte_count);
   co_return Status();
 }
 

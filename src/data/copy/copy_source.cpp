@@ -13,6 +13,26 @@ constexpr Duration kSourceVersionTimeout = 200ms;
 constexpr Duration kMaxDiskStall = 1s;
 constexpr size_t kMaxSessionCount = 512;
 constexpr size_t kPageSize = 65536;
+constexpr SizeLimit kMaxPageFragmentBytes{"bytes of fragments per page of extents", 4 * kMiB, 64};
+
+ReplicaKey get_source_key(const pb::OpenCopy::Request& request) {
+  return {request.file_id(), request.stripe(), request.shard_index()};
+}
+
+// Describes the batches of a shard's `page`, and shortens it if they would exceed `max_bytes`.
+void encode_page_fragments(StoredExtents& page, uint64_t max_bytes, pb::ListExtents::Reply& reply) {
+  absl::btree_map<BatchId, uint32_t> indexes;
+  uint64_t byte_count = 0;
+  for (const StoredExtent& extent : page) {
+    const FragmentPointer& fragment = extent.payload->fragment;
+    if (!fragment) return;
+    const auto [entry, is_new] = indexes.try_emplace(fragment->batch_id, indexes.size());
+    if (is_new && byte_count >= max_bytes) return page.resize(reply.fragment_indexes_size());
+    if (is_new) byte_count += (*reply.add_fragments() = encode_fragment(*fragment)).ByteSizeLong();
+    reply.add_fragment_indexes(entry->second);
+    reply.add_payload_offsets(extent.payload_offset);
+  }
+}
 
 }  // namespace
 
@@ -23,6 +43,7 @@ CopySource::CopySource(SharedContext& server, DiskRouter& router, rpc::Dispatche
   dispatcher.add_handler(rpc::Role::kServer, this, &CopySource::handle_fetch_batches);
   dispatcher.add_handler(rpc::Role::kServer, this, &CopySource::handle_list_extents);
   dispatcher.add_handler(rpc::Role::kServer, this, &CopySource::handle_fetch_extents);
+  dispatcher.add_handler(rpc::Role::kServer, this, &CopySource::handle_fetch_fragments);
   dispatcher.add_handler(rpc::Role::kServer, this, &CopySource::handle_close_copy);
 }
 
@@ -32,7 +53,7 @@ Status CopySource::check_request(const pb::OpenCopy::Request& request) const {
     return make_error(ErrorCode::kNotReady, "the address of {} now belongs to {}",
                       request.server_name(), server_.options.name);
   }
-  const DiskPointer disk = router_.find_replica({request.file_id(), request.stripe()}).disk;
+  const DiskPointer disk = router_.find_replica(get_source_key(request)).disk;
   if ((disk ? disk->get_storage().get_stall_duration() : router_.get_stall_duration()) >
       kMaxDiskStall) {
     return make_error(ErrorCode::kNotReady, "the disk of {} has stalled", server_.options.name);
@@ -54,7 +75,7 @@ CopySource::Outcome<pb::OpenCopy> CopySource::handle_open_copy(rpc::Call<pb::Ope
 
   pb::OpenCopy::Reply reply;
   reply.set_has_missing_disk(server_.has_missing_disk);
-  const RoutedReplica source = router_.find_replica({request.file_id(), request.stripe()});
+  const RoutedReplica source = router_.find_replica(get_source_key(request));
   const ReplicaPointer& replica = source.replica;
   if (!replica) co_return reply;
   CO_ASSIGN_OR_RETURN(
@@ -77,10 +98,15 @@ CopySource::Outcome<pb::OpenCopy> CopySource::handle_open_copy(rpc::Call<pb::Ope
 
 uint64_t CopySource::add_session(DiskPointer disk, StorePointer store, const ReplicaImage& image,
                                  const rpc::ChannelPointer& channel) {
-  Session session{
-      .disk = std::move(disk), .store = std::move(store), .index = image.index, .channel = channel};
+  Session session{.disk = std::move(disk),
+                  .store = std::move(store),
+                  .index = image.index,
+                  .fragments = list_stored_fragments(image),
+                  .channel = channel};
   for (const auto& [id, batch] : image.state.get_uncommitted_batches()) {
-    if (session.store->is_intact(*batch->payload)) session.batches.push_back(batch);
+    // A shard's descriptor and its other rows are still of use.
+    if (batch->payload->fragment || session.store->is_intact(*batch->payload))
+      session.batches.push_back(batch);
   }
   // Random, so that an id from before a restart names no session.
   const uint64_t session_id = server_.runtime.generate_random() | 1;
@@ -114,20 +140,14 @@ Result<CopySource::Session*> CopySource::use_session(uint64_t session_id) {
   return &found->second;
 }
 
-Status CopySource::admit_transfer(const DiskReadPlan& plan, bool is_background) {
-  if (!is_background || server_.write_load.try_admit_copy_read(plan.get_size())) return {};
+Status CopySource::admit_transfer(uint64_t byte_count, bool is_background) {
+  if (byte_count > kMaxTransferSize) {
+    return make_error(ErrorCode::kInvalidArgument, "transfer of {} bytes exceeds the limit of {}",
+                      byte_count, kMaxTransferSize);
+  }
+  if (!is_background || server_.write_load.try_admit_copy_read(byte_count)) return {};
   return make_error(ErrorCode::kRetryLater, "{} is at its limit for background copies",
                     server_.options.name);
-}
-
-Task<Result<ChecksummedData>> CopySource::read_transfer(StorePointer store, DiskReadPlan plan,
-                                                        OutputForm form) {
-  if (plan.get_size() > kMaxTransferSize) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "transfer of {} bytes exceeds the limit of {}", plan.get_size(),
-                         kMaxTransferSize);
-  }
-  co_return co_await store->read(std::move(plan), form);
 }
 
 CopySource::Outcome<pb::ListBatches> CopySource::handle_list_batches(
@@ -141,7 +161,7 @@ CopySource::Outcome<pb::ListBatches> CopySource::handle_list_batches(
     entry.set_layout_id(batch->id.layout_id);
     entry.set_transaction(batch->id.transaction);
     entry.set_sequence(batch->id.sequence);
-    entry.set_payload_size(batch->payload->get_original_size());
+    entry.set_payload_size(batch->payload->get_described_size());
     entry.set_stored_size(batch->payload->size);
     entry.set_extent_count(batch->lost_writes ? batch->lost_writes->lengths_size()
                                               : batch->extents.size());
@@ -165,9 +185,11 @@ CopySource::Outcome<pb::FetchBatches> CopySource::handle_fetch_batches(
     *reply.add_batches() = session->batches[index]->encode();
     plan.add_payload(session->batches[index]->payload);
   }
-  CO_RETURN_IF_ERROR(admit_transfer(plan, call.request.is_background()));
-  CO_ASSIGN_OR_RETURN(ChecksummedData data, co_await read_transfer(session->store, std::move(plan),
-                                                                   OutputForm::kVerifiedBlocks));
+  if (call.request.omits_payloads()) co_return reply;
+  CO_RETURN_IF_ERROR(admit_transfer(plan.get_size(), call.request.is_background()));
+  const StorePointer store = session->store;
+  CO_ASSIGN_OR_RETURN(ChecksummedData data,
+                      co_await store->read(std::move(plan), OutputForm::kVerifiedBlocks));
   co_return rpc::Response<pb::FetchBatches>(std::move(reply), std::move(data.buffers));
 }
 
@@ -175,14 +197,19 @@ CopySource::Outcome<pb::ListExtents> CopySource::handle_list_extents(
     rpc::Call<pb::ListExtents> call) {
   CO_ASSIGN_OR_RETURN(const Session* session, use_session(call.request.session_id()));
   pb::ListExtents::Reply reply;
-  *reply.mutable_extents() = encode_extents(
-      session->index->find_extents({call.request.start_offset(), kMaxFileSize}, kPageSize));
+  StoredExtents page =
+      session->index->find_extents({call.request.start_offset(), kMaxFileSize}, kPageSize);
+  encode_page_fragments(page, server_.runtime.get_size_limit(kMaxPageFragmentBytes), reply);
+  *reply.mutable_extents() = encode_extents(page);
   co_return reply;
 }
 
 CopySource::Outcome<pb::FetchExtents> CopySource::handle_fetch_extents(
     rpc::Call<pb::FetchExtents> call) {
   CO_ASSIGN_OR_RETURN(const Session* session, use_session(call.request.session_id()));
+  if (!session->fragments.empty()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "a shard does not have whole extents");
+  }
   CO_ASSIGN_OR_RETURN(const StoredExtents requested, decode_extents(call.request.extents()));
   StoredExtents present;
   StoredExtents missing;
@@ -196,9 +223,9 @@ CopySource::Outcome<pb::FetchExtents> CopySource::handle_fetch_extents(
   if (missing.empty()) {
     DiskReadPlan plan;
     plan.add_extents(present);
-    CO_RETURN_IF_ERROR(admit_transfer(plan, call.request.is_background()));
+    CO_RETURN_IF_ERROR(admit_transfer(plan.get_size(), call.request.is_background()));
     Result<ChecksummedData> data =
-        co_await read_transfer(store, std::move(plan), OutputForm::kVerifiedBlocks);
+        co_await store->read(std::move(plan), OutputForm::kVerifiedBlocks);
     if (data) {
       if (data->pieces) *reply.mutable_pieces() = std::move(*data->pieces);
       reply.mutable_chunk_checksums()->Add(data->chunk_checksums.begin(),
@@ -211,6 +238,34 @@ CopySource::Outcome<pb::FetchExtents> CopySource::handle_fetch_extents(
   *reply.mutable_unavailable() = encode_extents(missing);
   reply.set_is_loss_permanent(!store->has_unreadable_chunks());
   co_return reply;
+}
+
+CopySource::Outcome<pb::FetchFragments> CopySource::handle_fetch_fragments(
+    rpc::Call<pb::FetchFragments> call) {
+  CO_ASSIGN_OR_RETURN(const Session* session, use_session(call.request.session_id()));
+  FragmentRowsList fragments;
+  uint64_t byte_count = 0;
+  for (const pb::FetchFragments::Rows& requested : call.request.batches()) {
+    FragmentRows& fragment = fragments.emplace_back();
+    const auto found = session->fragments.find(
+        {requested.layout_id(), requested.transaction(), requested.sequence()});
+    if (found == session->fragments.end()) continue;
+    fragment = {found->second,
+                RangeSet::decode_ranges(requested.rows())
+                    .intersect({0, found->second->fragment->geometry.get_row_count()})};
+    byte_count += fragment.get_size();
+  }
+  CO_RETURN_IF_ERROR(admit_transfer(byte_count, call.request.is_background()));
+  const StorePointer store = session->store;
+  IntactCells cells = co_await read_intact_cells(*store, fragments);
+  pb::FetchFragments::Reply reply;
+  reply.mutable_chunk_checksums()->Add(cells.data.chunk_checksums.begin(),
+                                       cells.data.chunk_checksums.end());
+  for (const FragmentRows& fragment : fragments) {
+    fragment.rows.encode_ranges(*reply.add_batches()->mutable_rows());
+  }
+  reply.set_is_loss_permanent(!cells.has_read_error);
+  co_return rpc::Response<pb::FetchFragments>(std::move(reply), std::move(cells.data.buffers));
 }
 
 CopySource::Outcome<pb::CloseCopy> CopySource::handle_close_copy(rpc::Call<pb::CloseCopy> call) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "data/copy/peer.pb.h"
+#include "data/replica/fragment_io.h"
 #include "data/service/disk_router.h"
 
 namespace leasefs::data {
@@ -19,6 +20,7 @@ class CopySource {
     StorePointer store;
     std::vector<BatchPointer> batches;
     std::shared_ptr<const ExtentIndex> index;
+    FragmentPayloads fragments;  // Empty for a mirror.
     std::weak_ptr<rpc::Channel> channel;
     Timer expiry;
   };
@@ -28,6 +30,7 @@ class CopySource {
   Outcome<pb::FetchBatches> handle_fetch_batches(rpc::Call<pb::FetchBatches> call);
   Outcome<pb::ListExtents> handle_list_extents(rpc::Call<pb::ListExtents> call);
   Outcome<pb::FetchExtents> handle_fetch_extents(rpc::Call<pb::FetchExtents> call);
+  Outcome<pb::FetchFragments> handle_fetch_fragments(rpc::Call<pb::FetchFragments> call);
   Outcome<pb::CloseCopy> handle_close_copy(rpc::Call<pb::CloseCopy> call);
 
   [[nodiscard]] Status check_request(const pb::OpenCopy::Request& request) const;
@@ -38,9 +41,7 @@ class CopySource {
   // Postpones the session's expiry. The pointer is valid until the next suspension.
   Result<Session*> use_session(uint64_t session_id);
   // Each target limits its own rate, but a draining server is the source for many of them.
-  Status admit_transfer(const DiskReadPlan& plan, bool is_background);
-  static Task<Result<ChecksummedData>> read_transfer(StorePointer store, DiskReadPlan plan,
-                                                     OutputForm form);
+  Status admit_transfer(uint64_t byte_count, bool is_background);
 
   SharedContext& server_;
   DiskRouter& router_;

@@ -3,6 +3,7 @@
 #include "data/copy/batch_matching.h"
 #include "data/copy/extent_cursor.h"
 #include "data/log/stored_parts.h"
+#include "data/replica/fragment_io.h"
 
 namespace leasefs::data {
 namespace {
@@ -52,12 +53,10 @@ Task<ChecksummedData> read_intact_extents(Storage& storage, StoredExtents& exten
   co_return ChecksummedData();
 }
 
-}  // namespace
-
-Task<Status> repair_locally(ReplicaStore& target, StoredExtents corrupt, ReplicaStore& source) {
+Task<Status> repair_mirror(ReplicaStore& target, StoredExtents corrupt, ReplicaStore& source,
+                           bool& has_read_error) {
   const StoredExtents present = co_await find_source_extents(source, corrupt);
   StoredExtents repaired;
-  bool has_read_error = false;
   for (ExtentCursor cursor(present); cursor.has_extents();) {
     StoredExtents extents = cursor.take_extents(kTransferSize);
     ChecksummedData data =
@@ -69,6 +68,40 @@ Task<Status> repair_locally(ReplicaStore& target, StoredExtents corrupt, Replica
     std::ranges::move(extents, std::back_inserter(repaired));
   }
   if (!repaired.empty()) CO_RETURN_IF_ERROR(co_await target.relocate_extents(std::move(repaired)));
+  co_return Status();
+}
+
+Task<Status> repair_shard(ReplicaStore& target, ReplicaStore& source, bool& has_read_error) {
+  const FragmentPayloads stored = list_stored_fragments(co_await source.capture_image());
+  PayloadReplacements replacements;
+  for (FragmentRowsList& transfer :
+       divide_fragments(co_await list_damaged_fragments(target), kTransferSize)) {
+    std::vector<PayloadPointer> payloads;
+    for (const FragmentRows& fragment : transfer) {
+      const auto found = stored.find(fragment.payload->fragment->batch_id);
+      payloads.push_back(found == stored.end() ? nullptr : found->second);
+    }
+    FragmentDrafts drafts = create_drafts(std::move(transfer));
+    if (&source != &target) co_await add_original_cells(target, drafts);
+    has_read_error |= !co_await add_stored_cells(source, std::move(payloads), drafts);
+    const uint64_t byte_count = remove_useless_drafts(target, drafts);
+    if (drafts.empty()) continue;
+    CO_RETURN_IF_ERROR(target.get_storage().check_copy_space(byte_count));
+    CO_RETURN_IF_ERROR(co_await append_drafts(target, std::move(drafts), replacements));
+  }
+  if (replacements.empty()) co_return Status();
+  co_return co_await target.replace_payloads(std::move(replacements));
+}
+
+}  // namespace
+
+Task<Status> repair_locally(ReplicaStore& target, StoredExtents corrupt, ReplicaStore& source) {
+  bool has_read_error = false;
+  if (!corrupt.empty() && corrupt.front().payload->fragment) {
+    CO_RETURN_IF_ERROR(co_await repair_shard(target, source, has_read_error));
+  } else {
+    CO_RETURN_IF_ERROR(co_await repair_mirror(target, std::move(corrupt), source, has_read_error));
+  }
   if (!has_read_error) co_return Status();
   co_return make_error(ErrorCode::kIo, "log {} has unreadable chunks", source.get_log().get_name());
 }

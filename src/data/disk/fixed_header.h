@@ -11,8 +11,8 @@ namespace leasefs::data {
 
 static_assert(std::endian::native == std::endian::little, "stored integers are little-endian");
 
-// Version 2 adds compressed payloads and segments, so it includes version 1.
-inline constexpr uint32_t kFormatVersion = 2;
+// Each version includes the earlier ones. 2 adds compressed payloads and segments, and 3 shards.
+inline constexpr uint32_t kFormatVersion = 3;
 
 struct HeaderPrefix {
   uint32_t magic;

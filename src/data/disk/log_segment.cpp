@@ -1,27 +1,25 @@
 #include "data/disk/log_segment.h"
 
-#include <array>
 #include <charconv>
 
 namespace leasefs::data {
 
 std::string SegmentId::get_file_name() const {
   if (is_first()) return identity.key.get_log_name();
-  return fmt::format("{}-{}-{}-{}.seg", identity.key.file_id, identity.key.stripe, identity.salt,
-                     start);
+  return fmt::format("{}-{}-{}.seg", identity.key.get_name_prefix(), identity.salt, start);
 }
 
 std::optional<SegmentId> SegmentId::parse_file_name(std::string_view name) {
-  std::array<uint64_t, 4> fields{};
-  const char* next = name.begin();
-  for (uint64_t& field : fields) {
-    next = std::from_chars(next, name.end(), field).ptr;
-    if (next == name.end()) return std::nullopt;
-    ++next;
+  std::string_view suffix = name;
+  const auto key = ReplicaKey::take_name_prefix(suffix);
+  if (!key) return std::nullopt;
+  SegmentId id{{*key}};
+  const char* next = suffix.begin();
+  for (uint64_t* field : {&id.identity.salt, &id.start}) {
+    if (next == suffix.end()) return std::nullopt;
+    next = std::from_chars(next + 1, suffix.end(), *field).ptr;
   }
-  const SegmentId id{{{fields[0], static_cast<uint32_t>(fields[1])}, fields[2]}, fields[3]};
-  if (fields[1] >= kMaxStripeCount || id.is_first() || id.start % kBlockSize != 0 ||
-      id.get_file_name() != name) {
+  if (id.is_first() || id.start % kBlockSize != 0 || id.get_file_name() != name) {
     return std::nullopt;
   }
   return id;

@@ -166,13 +166,14 @@ ExtentIndex::Entry ExtentIndex::add_entry(const StoredExtent& extent) {
           .layout_id = extent.layout_id,
           .length = extent.length,
           .payload_offset = extent.payload_offset,
-          .payload_number = payloads_.add_reference(extent.payload, extent.get_range())};
+          .payload_number =
+              payloads_.add_reference(extent.payload, extent.get_range(), extent.payload_offset)};
 }
 
 void ExtentIndex::remove_entry(const Entry& entry) {
   --extent_count_;
   visible_bytes_ -= entry.length;
-  payloads_.remove_reference(entry.payload_number, entry.length);
+  payloads_.remove_reference(entry.payload_number, entry.payload_offset, entry.length);
 }
 
 void ExtentIndex::rewrite_pages(PageMap::const_iterator first, PageMap::const_iterator last,

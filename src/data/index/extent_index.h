@@ -75,6 +75,10 @@ class ExtentIndex {
   void insert_lost(const StoredExtent& extent);
   // Points the visible bytes that have the rank of `extent` at its payload.
   void relocate(const StoredExtent& extent);
+  // Points the extents of one fragment at another copy of it.
+  void replace_payload(const PayloadReplacement& replacement) {
+    payloads_.replace_payload(replacement);
+  }
   // Removes the bytes at or beyond `size`.
   void truncate(uint64_t size);
 
@@ -94,6 +98,10 @@ class ExtentIndex {
                       absl::FunctionRef<void(const StoredExtent&)> visit) const;
   [[nodiscard]] SegmentUse get_segment_use(uint64_t start) const {
     return payloads_.get_segment_use(start);
+  }
+  // See PayloadTable. The result is in log order, and empty on a mirror.
+  [[nodiscard]] FragmentRowsList list_fragments(std::optional<uint64_t> start = {}) const {
+    return payloads_.list_fragments(start);
   }
 
   [[nodiscard]] Iterator begin() const { return {*this, 0}; }

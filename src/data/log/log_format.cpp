@@ -15,7 +15,8 @@ struct StoredLogHeader {
   static constexpr uint32_t kMagic = make_magic("LFSL");
 
   HeaderPrefix prefix;
-  uint32_t stripe;
+  uint16_t stripe;
+  uint16_t shard_index;
   uint64_t file_id;
   uint64_t salt;
   uint64_t sealed_size;
@@ -47,7 +48,8 @@ struct StoredGroupHeader {
   static constexpr uint32_t kMagic = make_magic("LFSG");
 
   HeaderPrefix prefix;
-  uint32_t stripe;
+  uint16_t stripe;
+  uint16_t shard_index;
   uint64_t file_id;
   uint64_t salt;
   uint64_t position;
@@ -101,15 +103,17 @@ GroupSizes assign_payload_positions(Group& group) {
 }
 
 void write_group_header(const GroupHeader& header, char* target) {
-  write_header(StoredGroupHeader{.stripe = header.identity.key.stripe,
-                                 .file_id = header.identity.key.file_id,
-                                 .salt = header.identity.salt,
-                                 .position = header.position,
-                                 .durable_size = header.durable_size,
-                                 .size = header.size,
-                                 .descriptor_size = header.descriptor_size,
-                                 .descriptor_checksum = header.descriptor_checksum},
-               target);
+  write_header(
+      StoredGroupHeader{.stripe = static_cast<uint16_t>(header.identity.key.stripe),
+                        .shard_index = static_cast<uint16_t>(header.identity.key.shard_index),
+                        .file_id = header.identity.key.file_id,
+                        .salt = header.identity.salt,
+                        .position = header.position,
+                        .durable_size = header.durable_size,
+                        .size = header.size,
+                        .descriptor_size = header.descriptor_size,
+                        .descriptor_checksum = header.descriptor_checksum},
+      target);
 }
 
 }  // namespace
@@ -117,13 +121,15 @@ void write_group_header(const GroupHeader& header, char* target) {
 Buffer encode_log_header(const LogHeader& header) {
   Buffer block = Buffer::allocate(kBlockSize);
   std::memset(block.data(), 0, kBlockSize);
-  write_header(StoredLogHeader{.stripe = header.identity.key.stripe,
-                               .file_id = header.identity.key.file_id,
-                               .salt = header.identity.salt,
-                               .sealed_size = header.sealed_size,
-                               .sealed_version = header.sealed_version,
-                               .replay_position = header.replay_position},
-               block.data());
+  write_header(
+      StoredLogHeader{.stripe = static_cast<uint16_t>(header.identity.key.stripe),
+                      .shard_index = static_cast<uint16_t>(header.identity.key.shard_index),
+                      .file_id = header.identity.key.file_id,
+                      .salt = header.identity.salt,
+                      .sealed_size = header.sealed_size,
+                      .sealed_version = header.sealed_version,
+                      .replay_position = header.replay_position},
+      block.data());
   write_header(StoredSegmentSummary{.segment_count = static_cast<uint32_t>(header.segment_count),
                                     .max_reclaimable_bytes = header.max_reclaimable_bytes},
                block.data() + StoredSegmentSummary::kOffset);
@@ -149,7 +155,7 @@ Result<LogHeader> decode_log_header(std::string_view bytes) {
   const StoredCondition condition =
       read_header<StoredCondition>(bytes.substr(std::min(bytes.size(), StoredCondition::kOffset)))
           .value_or(StoredCondition{});
-  return LogHeader{.identity = {{stored.file_id, stored.stripe}, stored.salt},
+  return LogHeader{.identity = {{stored.file_id, stored.stripe, stored.shard_index}, stored.salt},
                    .sealed_size = stored.sealed_size,
                    .sealed_version = stored.sealed_version,
                    .replay_position = stored.replay_position,
@@ -194,12 +200,13 @@ std::optional<GroupHeader> decode_group_header(std::string_view bytes, uint64_t 
       stored->size < GroupHeader::kEncodedSize + uint64_t{stored->descriptor_size}) {
     return std::nullopt;
   }
-  return GroupHeader{.identity = {{stored->file_id, stored->stripe}, stored->salt},
-                     .position = position,
-                     .durable_size = stored->durable_size,
-                     .size = stored->size,
-                     .descriptor_size = stored->descriptor_size,
-                     .descriptor_checksum = stored->descriptor_checksum};
+  return GroupHeader{
+      .identity = {{stored->file_id, stored->stripe, stored->shard_index}, stored->salt},
+      .position = position,
+      .durable_size = stored->durable_size,
+      .size = stored->size,
+      .descriptor_size = stored->descriptor_size,
+      .descriptor_checksum = stored->descriptor_checksum};
 }
 
 Result<Group> decode_group(const GroupHeader& header, std::string_view bytes) {

@@ -287,8 +287,41 @@ void DiskReadPlan::add_part(const PayloadPointer& payload, uint32_t payload_offs
 }
 
 void DiskReadPlan::add_extents(const StoredExtents& extents) {
+  absl::btree_map<BatchId, FragmentRows> fragments;
   for (const StoredExtent& extent : extents) {
-    add_part(extent.payload, extent.payload_offset, extent.length);
+    const FragmentPointer& fragment = extent.payload->fragment;
+    if (!fragment) {
+      add_part(extent.payload, extent.payload_offset, extent.length);
+      continue;
+    }
+    FragmentRows& entry = fragments.try_emplace(fragment->batch_id, extent.payload).first->second;
+    if (entry.payload != extent.payload) add_rows(std::exchange(entry, {extent.payload}));
+    entry.rows.add_range(
+        fragment->find_rows({extent.payload_offset, extent.payload_offset + extent.length}));
+  }
+  for (const auto& [batch_id, fragment] : fragments) add_rows(fragment);
+}
+
+void DiskReadPlan::add_rows(const FragmentRows& fragment) {
+  visit_rows(fragment.rows, [&](uint32_t row) {
+    add_cell_part(fragment.payload, row, 0, fragment.payload->fragment->get_cell_size(row));
+  });
+}
+
+void DiskReadPlan::add_cell_part(const PayloadPointer& payload, uint32_t row, uint32_t offset,
+                                 uint32_t length) {
+  if (length == 0) return;
+  const std::optional<uint32_t> cell_offset = payload->fragment->find_cell(row);
+  if (!cell_offset) {
+    static const auto lost_cell = std::make_shared<const StoredPayload>(
+        StoredPayload::kLostPosition, kCellSize, std::vector<uint32_t>(1));
+    if (!std::exchange(has_lost_cell_, true)) add_part(lost_cell, 0, length);
+  } else if (!parts_.empty() && parts_.back().payload == payload &&
+             parts_.back().payload_offset + parts_.back().length == *cell_offset + offset) {
+    parts_.back().length += length;
+    size_ += length;
+  } else {
+    add_part(payload, *cell_offset + offset, length);
   }
 }
 

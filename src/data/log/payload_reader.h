@@ -8,7 +8,8 @@
 
 namespace leasefs::data {
 
-// Describes a byte sequence as holes and parts of the original bytes of stored payloads.
+// Describes a byte sequence as holes and parts of the original bytes of stored payloads. Of a
+// fragment, those are the stored cells.
 class DiskReadPlan {
  public:
   struct Part {
@@ -24,7 +25,11 @@ class DiskReadPlan {
   void add_payload(const PayloadPointer& payload) {
     add_part(payload, 0, payload->get_original_size());
   }
+  // For extents of fragments, it adds the cells of their rows once each, in no particular order.
   void add_extents(const StoredExtents& extents);
+  void add_rows(const FragmentRows& fragment);
+  // Adds bytes of the cell of `row`. If that is not stored, the read finds lost bytes.
+  void add_cell_part(const PayloadPointer& payload, uint32_t row, uint32_t offset, uint32_t length);
   // Adds the visible bytes of `range`, with zeros for holes.
   void add_range(const ExtentIndex& index, ByteRange range);
 
@@ -36,6 +41,7 @@ class DiskReadPlan {
 
   std::vector<Part> parts_;
   uint64_t size_ = 0;
+  bool has_lost_cell_ = false;
 };
 
 // How the bytes of compressed blocks are returned. With blocks, whole payloads are as stored.

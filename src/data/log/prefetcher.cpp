@@ -19,8 +19,8 @@ constexpr Duration kPrefetchResetDelay = 5s;
 
 }  // namespace
 
-LogRegions find_scattered_regions(const DiskReadPlan& plan) {
-  if (plan.get_size() < kMinScatteredReadSize) return {};
+LogRegions find_scattered_regions(const DiskReadPlan& plan, uint32_t shard_count) {
+  if (plan.get_size() * shard_count < kMinScatteredReadSize) return {};
   LogRegions regions;
   for (const DiskReadPlan::Part& part : plan.get_parts()) {
     const ByteRange range = part.estimate_log_range();

@@ -15,7 +15,8 @@ namespace leasefs::data {
 using LogRegions = absl::btree_set<uint64_t>;
 
 // Returns the regions that `plan` reads, if it is large and uses little of each; otherwise none.
-LogRegions find_scattered_regions(const DiskReadPlan& plan);
+// The plan of a shard is one of `shard_count` parts of a READ.
+LogRegions find_scattered_regions(const DiskReadPlan& plan, uint32_t shard_count = 1);
 
 class Prefetcher {
  public:

@@ -127,7 +127,30 @@ class PartResolver {
   StoredParts result_;
 };
 
+// Like find_dependent_parts(), for an extent of a fragment.
+void find_damaged_rows(const absl::btree_set<uint64_t>& corrupt_positions,
+                       const StoredExtent& extent, StoredExtents& parts) {
+  const StoredFragment& fragment = *extent.payload->fragment;
+  ByteRange remainder{extent.payload_offset, extent.payload_offset + extent.length};
+  const ByteRange rows = fragment.find_rows(remainder);
+  for (uint32_t row = rows.offset; row < rows.end; ++row) {
+    if (!is_cell_damaged(corrupt_positions, *extent.payload, row)) continue;
+    const ByteRange range = fragment.find_original_range(row).intersect(remainder);
+    if (range.is_empty()) continue;
+    const uint64_t shift = extent.offset - extent.payload_offset;
+    parts.push_back(extent.get_slice({range.offset + shift, range.end + shift}));
+    remainder.offset = range.end;
+  }
+}
+
 }  // namespace
+
+bool is_cell_damaged(const absl::btree_set<uint64_t>& corrupt_positions,
+                     const StoredPayload& payload, uint32_t row) {
+  if (payload.fragment->get_cell_size(row) == 0) return false;
+  const std::optional<uint32_t> offset = payload.fragment->find_cell(row);
+  return !offset || corrupt_positions.contains(payload.position + *offset);
+}
 
 StoredParts resolve_stored_parts(const DiskReadPlan& plan, OutputForm form) {
   PartResolver resolver(plan.get_parts(), form);
@@ -144,6 +167,7 @@ uint64_t get_invalid_block_position(const StoredPart& part) {
 void find_dependent_parts(const absl::btree_set<uint64_t>& corrupt_positions,
                           const StoredExtent& extent, StoredExtents& parts) {
   const StoredPayload& payload = *extent.payload;
+  if (payload.fragment) return find_damaged_rows(corrupt_positions, extent, parts);
   uint64_t file_offset = extent.offset;
   const auto add_parts = [&](const PayloadBlock& block, uint32_t offset, uint32_t length) {
     const uint64_t first_offset = std::exchange(file_offset, file_offset + length);

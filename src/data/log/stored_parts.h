@@ -37,6 +37,10 @@ StoredParts resolve_stored_parts(const DiskReadPlan& plan, OutputForm form);
 // whose chunks are intact but which cannot be decompressed. Returns the position of such a block.
 uint64_t get_invalid_block_position(const StoredPart& part);
 
+// True if the fragment `payload` lacks the cell of `row`, or has it in a corrupt chunk.
+bool is_cell_damaged(const absl::btree_set<uint64_t>& corrupt_positions,
+                     const StoredPayload& payload, uint32_t row);
+
 // Appends the parts of `extent` that depend on a position in `corrupt_positions` to `parts`.
 void find_dependent_parts(const absl::btree_set<uint64_t>& corrupt_positions,
                           const StoredExtent& extent, StoredExtents& parts);

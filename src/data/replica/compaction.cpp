@@ -6,6 +6,7 @@
 
 #include "common/task_group.h"
 #include "data/copy/extent_cursor.h"
+#include "data/replica/fragment_io.h"
 
 namespace leasefs::data {
 namespace {
@@ -118,7 +119,17 @@ class Compaction {
     if (!has_data) co_return co_await store_.write_manifest(victims);
     // Batches go first, so that the extents include those that are committed meanwhile.
     CO_RETURN_IF_ERROR(co_await relocate_batches(victims));
-    CO_ASSIGN_OR_RETURN(StoredExtents extents, co_await copy_visible_extents(victims));
+    std::shared_ptr<const ExtentIndex> index = (co_await store_.get_view()).index;
+    FragmentRowsList fragments;
+    for (const uint64_t start : victims) {
+      std::ranges::move(index->list_fragments(start), std::back_inserter(fragments));
+    }
+    if (!fragments.empty()) {
+      index = nullptr;
+      co_return co_await relocate_fragments(std::move(fragments), victims);
+    }
+    CO_ASSIGN_OR_RETURN(StoredExtents extents,
+                        co_await copy_visible_extents(std::move(index), victims));
     server_.runtime.reach_fault_point("segments_relocated");
     co_return co_await store_.relocate_extents(std::move(extents), victims);
   }
@@ -142,10 +153,41 @@ class Compaction {
                                            make_contiguous(data.buffers));
   }
 
+  // Keeps only their live rows.
+  Task<Status> relocate_fragments(FragmentRowsList fragments, const SegmentStarts& victims) {
+    PayloadReplacements replacements;
+    TaskGroup pipeline(server_.runtime, kCompactionPipelineDepth);
+    for (FragmentRowsList& transfer : divide_fragments(std::move(fragments), get_transfer_size())) {
+      co_await pipeline.start_task(copy_fragments(std::move(transfer), replacements));
+    }
+    CO_RETURN_IF_ERROR(co_await pipeline.finish());
+    server_.runtime.reach_fault_point("segments_relocated");
+    co_return co_await store_.replace_payloads(std::move(replacements), victims);
+  }
+
+  Task<Status> copy_fragments(FragmentRowsList fragments, PayloadReplacements& replacements) {
+    uint64_t byte_count = 0;
+    for (const FragmentRows& fragment : fragments) byte_count += fragment.get_size();
+    CO_RETURN_IF_ERROR(co_await admit_read(byte_count));
+    FragmentDrafts drafts = create_drafts(std::move(fragments));
+    co_await add_original_cells(store_, drafts);
+    if (!std::ranges::all_of(drafts, &FragmentDraft::has_all_original_cells)) {
+      co_return make_error(ErrorCode::kCorrupt, "log {} has corrupt chunks",
+                           store_.get_log().get_name());
+    }
+    relocated_bytes_ += byte_count;
+    co_return co_await append_drafts(store_, std::move(drafts), replacements);
+  }
+
+  // A transfer of at most one segment keeps the new segments within their limit.
+  [[nodiscard]] uint64_t get_transfer_size() const {
+    return std::min(kTransferSize, server_.storage.get_segment_pool().get_max_segment_size());
+  }
+
   // Appends the visible bytes of `victims` in offset order, and returns their new locations.
-  Task<Result<StoredExtents>> copy_visible_extents(const SegmentStarts& victims) {
+  Task<Result<StoredExtents>> copy_visible_extents(std::shared_ptr<const ExtentIndex> index,
+                                                   const SegmentStarts& victims) {
     const auto extents = std::make_shared<StoredExtents>();
-    std::shared_ptr<const ExtentIndex> index = (co_await store_.get_view()).index;
     uint64_t extent_count = 0;
     for (const uint64_t start : victims) extent_count += index->get_segment_use(start).extent_count;
     Callback collect = [extents, victims, index = std::move(index)]() mutable {
@@ -156,11 +198,8 @@ class Compaction {
     co_await server_.storage.process_extents(extent_count, std::move(collect));
     StoredExtents copies;
     TaskGroup pipeline(server_.runtime, kCompactionPipelineDepth);
-    // A transfer of at most one segment keeps the new segments within their limit.
-    const uint64_t transfer_size =
-        std::min(kTransferSize, server_.storage.get_segment_pool().get_max_segment_size());
     for (ExtentCursor cursor(*extents); cursor.has_extents() && !pipeline.has_failed();) {
-      co_await pipeline.start_task(copy_extents(cursor.take_extents(transfer_size), copies));
+      co_await pipeline.start_task(copy_extents(cursor.take_extents(get_transfer_size()), copies));
     }
     CO_RETURN_IF_ERROR(co_await pipeline.finish());
     extents->clear();
@@ -177,11 +216,15 @@ class Compaction {
     co_return Status();
   }
 
-  Task<Result<ChecksummedData>> read_source(DiskReadPlan plan) {
+  Task<Status> admit_read(uint64_t byte_count) {
     if (mode_ == CompactionMode::kIdle && !server_.compaction.is_short_of_space) {
-      co_await server_.write_load.pace_maintenance(plan.get_size());
+      co_await server_.write_load.pace_maintenance(byte_count);
     }
-    CO_RETURN_IF_ERROR(store_.get_log().get_status());
+    co_return store_.get_log().get_status();
+  }
+
+  Task<Result<ChecksummedData>> read_source(DiskReadPlan plan) {
+    CO_RETURN_IF_ERROR(co_await admit_read(plan.get_size()));
     Result<ChecksummedData> data =
         co_await store_.read(std::move(plan), OutputForm::kVerifiedBlocks);
     if (data) relocated_bytes_ += get_total_size(data->buffers);

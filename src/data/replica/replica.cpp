@@ -278,6 +278,7 @@ std::optional<pb::ReplicaReport> Replica::make_report() const {
   pb::ReplicaReport report;
   report.set_file_id(key_.file_id);
   report.set_stripe(key_.stripe);
+  report.set_shard_index(key_.shard_index);
   report.set_epoch(assignment_.epoch);
   report.set_durable_version(durable_version_);
   report.set_is_incomplete(!is_intact());

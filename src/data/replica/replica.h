@@ -42,6 +42,10 @@ struct Assignment {
   absl::InlinedVector<ServerId, 2> peer_ids;
   bool is_urgent = false;
   absl::InlinedVector<ServerId, 2> required_source_ids;  // See pb::ReplicaUpdate.
+  uint32_t data_shard_count = 1;
+  absl::InlinedVector<uint8_t, 16> peer_shard_indexes;  // Of `peer_ids`; empty for a mirror.
+
+  [[nodiscard]] bool is_erasure_coded() const { return data_shard_count > 1; }
 };
 
 // Exists for every replica that the server knows of; its store is loaded on demand. A task that

@@ -36,9 +36,15 @@ void insert_batches(const std::vector<const StoredBatch*>& batches, ExtentIndex&
 std::shared_ptr<StoredPayload> make_stored_payload(const pb::Batch& message, LogLocation location,
                                                    uint32_t size) {
   const auto& checksums = message.chunk_checksums();
-  return std::make_shared<StoredPayload>(
+  auto payload = std::make_shared<StoredPayload>(
       location.position, size, std::vector(checksums.begin(), checksums.end()),
-      BlockTable::decode(message.blocks(), size).value(), std::move(location.segment));
+      BlockTable::decode(message.blocks(), get_batch_size(message, size)).value(),
+      std::move(location.segment));
+  if (message.has_fragment()) {
+    payload->fragment = std::make_shared<StoredFragment>(StoredFragment::create(
+        get_batch_id(message), message.fragment(), std::exchange(payload->blocks, {})));
+  }
+  return payload;
 }
 
 BatchPointer StoredBatch::create(const pb::Batch& message, std::vector<Extent> extents,
@@ -57,8 +63,12 @@ Result<BatchPointer> StoredBatch::decode(const pb::Batch& message, LogLocation l
 }
 
 pb::Batch StoredBatch::encode() const {
-  if (lost_writes) return encode_loss_batch(id, *lost_writes);
-  return encode_batch(id, extents, payload->chunk_checksums, payload->blocks);
+  const FragmentPointer& fragment = payload->fragment;
+  pb::Batch message = lost_writes ? encode_loss_batch(id, *lost_writes)
+                                  : encode_batch(id, extents, payload->chunk_checksums,
+                                                 fragment ? fragment->blocks : payload->blocks);
+  if (fragment) assign_fragment(fragment->encode(), payload->chunk_checksums, message);
+  return message;
 }
 
 StoredExtent StoredBatch::get_stored_extent(size_t index, uint32_t payload_offset) const {
@@ -86,6 +96,8 @@ void apply_index_changes(const std::vector<IndexChange>& changes, ExtentIndex& i
     insert_batches(std::exchange(batches, {}), index);
     if (const auto* truncation = std::get_if<Truncation>(&change)) {
       index.truncate(truncation->size);
+    } else if (const auto* replacements = std::get_if<PayloadReplacements>(&change)) {
+      for (const PayloadReplacement& entry : *replacements) index.replace_payload(entry);
     } else {
       for (const auto& extent : std::get<Relocation>(change).extents) index.relocate(extent);
     }

@@ -44,7 +44,7 @@ struct Relocation {
   StoredExtents extents;
 };
 // A change that is queued until the index is needed. A batch stands for its commit.
-using IndexChange = std::variant<BatchPointer, Truncation, Relocation>;
+using IndexChange = std::variant<BatchPointer, Truncation, Relocation, PayloadReplacements>;
 
 void apply_index_changes(const std::vector<IndexChange>& changes, ExtentIndex& index);
 

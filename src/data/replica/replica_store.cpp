@@ -132,6 +132,12 @@ Task<Result<StoredExtents>> ReplicaStore::append_extents(StoredExtents extents,
   co_return extents;
 }
 
+Task<Result<PayloadPointer>> ReplicaStore::append_data(Buffer bytes,
+                                                       std::vector<uint32_t> chunk_checksums) {
+  ++entry_count_;
+  return log_.append_payload({}, std::move(bytes), std::move(chunk_checksums));
+}
+
 bool ReplicaStore::apply_record(const StripeRecord& record) {
   const size_t change_count = index_changes_.size();
   if (!state_.apply_record(record, index_changes_)) return false;
@@ -238,7 +244,7 @@ Task<uint64_t> ReplicaStore::count_visible_bytes(bool is_exact) {
   if (is_exact) co_return byte_count;
   for (const IndexChange& change : index_changes_) {
     const auto* batch = std::get_if<BatchPointer>(&change);
-    if (batch != nullptr) byte_count += (*batch)->payload->get_original_size();
+    if (batch != nullptr) byte_count += (*batch)->payload->get_described_size();
   }
   co_return byte_count;
 }
@@ -256,7 +262,12 @@ Task<ReplicaImage> ReplicaStore::capture_image() {
 Task<Result<ChecksummedData>> ReplicaStore::read(DiskReadPlan plan, OutputForm form,
                                                  ReadSource source) {
   ReadOutcome outcome = co_await execute_read_plan(storage_, std::move(plan), form, source);
-  if (outcome.corrupt_chunks.empty()) co_return std::move(outcome.data);
+  CO_RETURN_IF_ERROR(record_damage(outcome));
+  co_return std::move(outcome.data);
+}
+
+Status ReplicaStore::record_damage(const ReadOutcome& outcome) {
+  if (outcome.corrupt_chunks.empty()) return {};
   const std::string message =
       fmt::format("log {} has {} corrupt chunks from position {}", log_.get_name(),
                   outcome.corrupt_chunks.size(), outcome.corrupt_chunks.front());
@@ -268,7 +279,7 @@ Task<Result<ChecksummedData>> ReplicaStore::read(DiskReadPlan plan, OutputForm f
     spdlog::error("{}", message);
     on_change_();
   }
-  co_return make_error(ErrorCode::kCorrupt, "{}", message);
+  return make_error(ErrorCode::kCorrupt, "{}", message);
 }
 
 Task<Status> ReplicaStore::retain_blocked_records() {
@@ -350,6 +361,13 @@ Task<Status> ReplicaStore::install_image(RecordSummary summary,
 
 Task<Status> ReplicaStore::relocate_extents(StoredExtents extents, SegmentStarts evacuated) {
   index_changes_.emplace_back(Relocation{std::move(extents)});
+  replay_segments_.insert(kNoSegment);
+  return write_manifest(std::move(evacuated));
+}
+
+Task<Status> ReplicaStore::replace_payloads(PayloadReplacements replacements,
+                                            SegmentStarts evacuated) {
+  index_changes_.emplace_back(std::move(replacements));
   replay_segments_.insert(kNoSegment);
   return write_manifest(std::move(evacuated));
 }
@@ -479,7 +497,9 @@ Task<StoredExtents> ReplicaStore::find_corrupt_extents() {
           }
         }
         // One byte of each part is enough to have its chunk or block verified.
-        for (StoredExtent& part : needed) part.length = 1;
+        for (StoredExtent& part : needed) {
+          if (!part.payload->fragment) part.length = 1;
+        }
         plan->add_extents(needed);
       });
   const auto cached = co_await execute_read_plan(storage_, *plan);
@@ -511,6 +531,10 @@ bool ReplicaStore::is_intact(const StoredPayload& payload) const {
 bool ReplicaStore::is_intact(ByteRange log_range) const {
   const auto chunk = corrupt_chunks_.lower_bound(log_range.offset);
   return chunk == corrupt_chunks_.end() || *chunk >= log_range.end;
+}
+
+bool ReplicaStore::is_cell_damaged(const StoredPayload& payload, uint32_t row) const {
+  return data::is_cell_damaged(corrupt_chunks_, payload, row);
 }
 
 uint64_t ReplicaStore::estimate_memory_bytes() const {

@@ -33,6 +33,8 @@ class ReplicaStore {
   // location. Data with pieces is stored compressed, and gives kCorrupt if they are malformed. They
   // become visible through install_image() or relocate_extents().
   Task<Result<StoredExtents>> append_extents(StoredExtents extents, ChecksummedData data);
+  // Stores file data that only a later manifest describes.
+  Task<Result<PayloadPointer>> append_data(Buffer bytes, std::vector<uint32_t> chunk_checksums);
   // See ReplicaState::apply_record().
   bool apply_record(const StripeRecord& record);
   // Applies the records that recovery found but could not apply, as far as that has become
@@ -55,12 +57,16 @@ class ReplicaStore {
   // Fails with kCorrupt, and remembers the chunks for repair, if the stored bytes are damaged.
   Task<Result<ChecksummedData>> read(DiskReadPlan plan, OutputForm form = OutputForm::kOriginal,
                                      ReadSource source = ReadSource::kCache);
+  // Does the same with the outcome of a plan that the caller has executed.
+  Status record_damage(const ReadOutcome& outcome);
 
   // Durably jumps to `summary` and `index`, unless the store is already at a later version.
   Task<Status> install_image(RecordSummary summary, std::shared_ptr<const ExtentIndex> index);
   // Durably points the visible bytes of `extents` at their new location. The new manifest refers to
   // no index in the segments `evacuated`.
   Task<Status> relocate_extents(StoredExtents extents, SegmentStarts evacuated = {});
+  // The same for fragments.
+  Task<Status> replace_payloads(PayloadReplacements replacements, SegmentStarts evacuated = {});
   // Persists the state, so that recovery needs neither the entries so far nor the dead segments.
   Task<Status> write_manifest(SegmentStarts evacuated = {});
   // True if the replay of the log costs enough to justify a manifest, or would meet corruption.
@@ -123,6 +129,8 @@ class ReplicaStore {
   // True if no chunk of `payload` is known to be corrupt.
   [[nodiscard]] bool is_intact(const StoredPayload& payload) const;
   [[nodiscard]] bool is_intact(ByteRange log_range) const;
+  // True if the fragment `payload` lacks the cell of `row`, or it is known to be corrupt.
+  [[nodiscard]] bool is_cell_damaged(const StoredPayload& payload, uint32_t row) const;
   // True if the batch is stored with no known corruption, or its transaction is finished.
   [[nodiscard]] bool has_batch(BatchId id) const;
 

@@ -5,13 +5,19 @@ namespace {
 
 constexpr size_t kMaxReconcilerCount = 64;
 
-Assignment decode_assignment(uint64_t epoch, const pb::ReplicaUpdate& update) {
-  Assignment assignment{.epoch = epoch,
+Assignment decode_assignment(const pb::FileUpdate& file, const pb::ReplicaUpdate& update) {
+  Assignment assignment{.epoch = file.epoch(),
                         .state = update.state(),
                         .version = update.version(),
                         .is_urgent = update.is_urgent()};
   for (const pb::ServerAddress& peer : update.peers()) {
     assignment.peer_ids.push_back(peer.server_id());
+  }
+  if (file.scheme().data_shard_count() > 1) {
+    assignment.data_shard_count = file.scheme().data_shard_count();
+    const auto& indexes = update.peer_shard_indexes();
+    assignment.peer_shard_indexes.assign(indexes.begin(), indexes.end());
+    assignment.peer_shard_indexes.resize(assignment.peer_ids.size());
   }
   const auto& source_ids = update.required_source_ids();
   assignment.required_source_ids.assign(source_ids.begin(), source_ids.end());
@@ -70,36 +76,35 @@ void ReplicaTable::encode_replicas(
     pb::StoredReplica& message = *messages.Add();
     message.set_file_id(file_id);
     message.set_stripe(next->first.stripe);
+    message.set_shard_index(next->first.shard_index);
     message.set_epoch(next->second->get_assignment().epoch);
     message.set_state(next->second->get_assignment().state);
   }
 }
 
 Status ReplicaTable::apply_update(const pb::FileUpdate& update, bool may_remove,
-                                  absl::btree_set<uint32_t> kept_stripes) {
-  absl::btree_set<uint32_t> listed_stripes = std::move(kept_stripes);
+                                  absl::btree_set<ReplicaKey> kept_keys) {
   for (const pb::ReplicaUpdate& replica_update : update.replicas()) {
-    listed_stripes.insert(replica_update.stripe());
+    kept_keys.insert(get_replica_key(update, replica_update));
     RETURN_IF_ERROR(update_replica(update, replica_update));
   }
   if (!may_remove) return {};
   std::vector<ReplicaPointer> unlisted;
   for (auto next = replicas_.lower_bound({update.file_id(), 0});
        next != replicas_.end() && next->first.file_id == update.file_id(); ++next) {
-    if (!listed_stripes.contains(next->first.stripe)) unlisted.push_back(next->second);
+    if (!kept_keys.contains(next->first)) unlisted.push_back(next->second);
   }
   for (ReplicaPointer& replica : unlisted) start_removal(std::move(replica));
   return {};
 }
 
 Status ReplicaTable::update_replica(const pb::FileUpdate& file, const pb::ReplicaUpdate& update) {
-  const ReplicaKey key{file.file_id(), update.stripe()};
+  const ReplicaKey key = get_replica_key(file, update);
   const bool is_unused = update.version() == 0 && update.state() != pb::REPLICA_SYNCING;
   const ReplicaPointer replica = is_unused ? find_replica(key) : find_or_add_replica(key);
   if (!replica) return {};
   ASSIGN_OR_RETURN(const auto records, decode_stripe_records(update.records()));
-  replica->apply_update(decode_assignment(file.epoch(), update), update.records().first_version(),
-                        records);
+  replica->apply_update(decode_assignment(file, update), update.records().first_version(), records);
   if (replica->is_reconciled()) return {};
   unreconciled_.insert(key);
   if (reconciler_count_ < kMaxReconcilerCount) scope_.spawn(reconcile_replicas());

@@ -5,6 +5,10 @@
 
 namespace leasefs::data {
 
+inline ReplicaKey get_replica_key(const pb::FileUpdate& file, const pb::ReplicaUpdate& update) {
+  return {file.file_id(), update.stripe(), update.shard_index()};
+}
+
 class ReplicaTable {
  public:
   explicit ReplicaTable(Storage& storage) : context_(storage) {}
@@ -26,10 +30,10 @@ class ReplicaTable {
   void encode_replicas(FileId file_id,
                        google::protobuf::RepeatedPtrField<pb::StoredReplica>& messages) const;
 
-  // Removes the file's unlisted replicas, except for `kept_stripes`, only if `may_remove`. Fails on
+  // Removes the file's unlisted replicas, except for `kept_keys`, only if `may_remove`. Fails on
   // malformed records.
   Status apply_update(const pb::FileUpdate& update, bool may_remove,
-                      absl::btree_set<uint32_t> kept_stripes = {});
+                      absl::btree_set<ReplicaKey> kept_keys = {});
   void start_removal(ReplicaPointer replica) { scope_.spawn(remove_replica(std::move(replica))); }
   // True if every replica has been compared with its latest update.
   [[nodiscard]] bool is_reconciled() const {

@@ -23,7 +23,7 @@ class Scrub {
   Task<> check_replicas() {
     progress_.set_total_bytes(server_.storage.get_used_bytes());
     for (ReplicaKey key; const ReplicaPointer replica = server_.replicas.find_next_replica(key);) {
-      key = {replica->get_key().file_id, replica->get_key().stripe + 1};
+      key = replica->get_key().get_successor();
       // Garbage and framing count as checked once the replica is done.
       const uint64_t checked_bytes = progress_.checked_bytes() + replica->get_stored_bytes();
       const uint64_t corrupt_count = replica->has_log() ? co_await check_replica(*replica) : 0;

@@ -68,7 +68,7 @@ struct ExtentReader {
     const uint32_t payload_index = message->payload_indexes(index);
     extent.payload_offset = message->payload_offsets(index);
     if (payload_index >= payloads.size() || uint64_t{extent.payload_offset} + extent.length >
-                                                payloads[payload_index]->get_original_size()) {
+                                                payloads[payload_index]->get_described_size()) {
       return make_error(ErrorCode::kCorrupt, "extent at offset {} lies outside payload {}",
                         extent.offset, payload_index);
     }
@@ -112,9 +112,29 @@ class ImageDecoder {
     return payload.position + payload.size > payload.segment->get_end();
   }
 
+  // Returns the fragment in `payload` with only the rows that its segment still has. The extents
+  // stay, since all shards must describe a range alike.
+  PayloadPointer remove_missing_rows(const std::shared_ptr<StoredPayload>& payload) {
+    if (payload->segment && !is_cut_off(*payload)) return payload;
+    result_.has_missing_bytes |= payload->position != StoredPayload::kLostPosition;
+    const size_t cell_count =
+        payload->segment ? (payload->segment->get_end() - payload->position) / kCellSize : 0;
+    StoredFragment fragment = *payload->fragment;
+    if (cell_count == 0) return make_lost_fragment(std::move(fragment));
+    size_t cell_index = 0;
+    visit_rows(std::exchange(fragment.rows, {}), [&](uint32_t row) {
+      if (cell_index++ < cell_count) fragment.rows.add_range({row, row + 1});
+    });
+    payload->size = cell_count * kCellSize;
+    payload->chunk_checksums.resize(cell_count);
+    payload->fragment = std::make_shared<StoredFragment>(std::move(fragment));
+    return payload;
+  }
+
   // Returns the file offset from which `extent` needs bytes beyond the end of its segment.
   static uint64_t find_stored_end(const StoredExtent& extent) {
     const StoredPayload& payload = *extent.payload;
+    if (payload.fragment) return extent.get_range().end;
     if (!payload.segment) return extent.offset;
     if (!is_cut_off(payload)) return extent.get_range().end;
     absl::btree_set<uint64_t> missing_chunks;
@@ -155,7 +175,7 @@ class ImageDecoder {
     for (const pb::PayloadLocation& location : message.payloads()) {
       ASSIGN_OR_RETURN(auto payload, decode_location(location, end_position_));
       payload->segment = find_payload_segment(location);
-      reader.payloads.push_back(std::move(payload));
+      reader.payloads.push_back(payload->fragment ? remove_missing_rows(payload) : payload);
     }
     return reader;
   }
@@ -277,6 +297,30 @@ Result<RecordSummary> decode_summary(const pb::RecordSummary& message) {
   return summary;
 }
 
+pb::StoredFragment encode_fragment(const StoredFragment& fragment) {
+  pb::StoredFragment message;
+  message.set_layout_id(fragment.batch_id.layout_id);
+  message.set_transaction(fragment.batch_id.transaction);
+  message.set_sequence(fragment.batch_id.sequence);
+  *message.mutable_fragment() = fragment.encode();
+  fragment.blocks.store_in(message);
+  fragment.rows.encode_ranges(*message.mutable_rows());
+  return message;
+}
+
+Result<StoredFragment> decode_fragment(const pb::StoredFragment& message) {
+  auto blocks = check_fragment(message.fragment()).and_then([&message] {
+    return BlockTable::decode(message.blocks(), message.fragment().batch_size());
+  });
+  if (!blocks) return make_error(ErrorCode::kCorrupt, "{}", blocks.error().message);
+  auto fragment =
+      StoredFragment::create({message.layout_id(), message.transaction(), message.sequence()},
+                             message.fragment(), std::move(*blocks));
+  fragment.rows =
+      RangeSet::decode_ranges(message.rows()).intersect({0, fragment.geometry.get_row_count()});
+  return fragment;
+}
+
 pb::PayloadLocation encode_location(const StoredPayload& payload) {
   pb::PayloadLocation location;
   location.set_position(payload.position);
@@ -284,6 +328,7 @@ pb::PayloadLocation encode_location(const StoredPayload& payload) {
   location.mutable_chunk_checksums()->Add(payload.chunk_checksums.begin(),
                                           payload.chunk_checksums.end());
   payload.blocks.store_in(location);
+  if (payload.fragment) *location.mutable_fragment() = encode_fragment(*payload.fragment);
   return location;
 }
 
@@ -297,9 +342,17 @@ Result<std::shared_ptr<StoredPayload>> decode_location(const pb::PayloadLocation
   }
   auto blocks = BlockTable::decode(location.blocks(), location.size());
   if (!blocks) return make_error(ErrorCode::kCorrupt, "{}", blocks.error().message);
-  return std::make_shared<StoredPayload>(location.position(), location.size(),
-                                         std::vector(checksums.begin(), checksums.end()),
-                                         std::move(*blocks));
+  auto payload = std::make_shared<StoredPayload>(location.position(), location.size(),
+                                                 std::vector(checksums.begin(), checksums.end()),
+                                                 std::move(*blocks));
+  if (!location.has_fragment()) return payload;
+  ASSIGN_OR_RETURN(StoredFragment fragment, decode_fragment(location.fragment()));
+  if (location.has_blocks() || fragment.get_payload_size() != location.size()) {
+    return make_error(ErrorCode::kCorrupt, "a fragment with rows of {} bytes has a payload of {}",
+                      fragment.get_payload_size(), location.size());
+  }
+  payload->fragment = std::make_shared<StoredFragment>(std::move(fragment));
+  return payload;
 }
 
 void ManifestEncoder::add_batch(const StoredBatch& batch) {
@@ -312,8 +365,8 @@ void ManifestEncoder::add_batch(const StoredBatch& batch) {
 
 void ManifestEncoder::add_extent(const StoredExtent& extent) {
   append_extent(extent, last_extent_, *piece_.mutable_extents());
-  const auto [entry, is_new] =
-      indexes_by_position_.try_emplace(extent.payload->position, indexes_by_position_.size());
+  const auto [entry, is_new] = payload_indexes_.try_emplace(
+      {extent.payload->position, extent.payload->fragment.get()}, payload_indexes_.size());
   if (is_new) *piece_.add_payloads() = encode_location(*extent.payload);
   piece_.add_payload_indexes(entry->second);
   piece_.add_payload_offsets(extent.payload_offset);
@@ -325,7 +378,7 @@ Result<EncodedPayload> ManifestEncoder::take_payload() {
   const BufferList pieces = std::move(pieces_);
   if (get_total_size(pieces) > INT32_MAX) {
     return make_error(ErrorCode::kLimitExceeded, "an index of {} payloads exceeds 2 GiB",
-                      indexes_by_position_.size());
+                      payload_indexes_.size());
   }
   const Buffer bytes = concatenate_buffers(pieces);
   return EncodedPayload{bytes, compute_chunk_checksums({bytes})};

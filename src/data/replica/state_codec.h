@@ -17,6 +17,9 @@ Result<StoredExtents> decode_extents(const pb::ExtentList& message);
 pb::RecordSummary encode_summary(const RecordSummary& summary);
 Result<RecordSummary> decode_summary(const pb::RecordSummary& message);
 
+pb::StoredFragment encode_fragment(const StoredFragment& fragment);
+Result<StoredFragment> decode_fragment(const pb::StoredFragment& message);
+
 pb::PayloadLocation encode_location(const StoredPayload& payload);
 // Fails unless the payload ends at or before log position `end_position`. Sets no segment.
 Result<std::shared_ptr<StoredPayload>> decode_location(const pb::PayloadLocation& location,
@@ -47,7 +50,8 @@ class ManifestEncoder {
   size_t piece_extent_count_ = 0;
   BufferList pieces_;
   StoredExtent last_extent_;
-  absl::flat_hash_map<uint64_t, uint32_t> indexes_by_position_;
+  // Lost fragments share a position, so their description is part of the key.
+  absl::flat_hash_map<std::pair<uint64_t, const StoredFragment*>, uint32_t> payload_indexes_;
 };
 
 struct DecodedImage {

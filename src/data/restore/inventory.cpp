@@ -62,9 +62,9 @@ Task<Status> describe_replica(RoutedReplica source, std::vector<StripingConstrai
   const Result<StorePointer> store = co_await source.replica->load_store();
   if (!store) {
     co_return make_error(ErrorCode::kIo,
-                         "{0}; repair {1}, or move its files {2}-{3}.log and {2}-{3}-*.seg away "
+                         "{0}; repair {1}, or move its files {2}.log and {2}-*.seg away "
                          "and restart the server",
-                         store.error().message, source.disk->get_path(), key.file_id, key.stripe);
+                         store.error().message, source.disk->get_path(), key.get_name_prefix());
   }
   ReplicaImage image = co_await (*store)->capture_image();
   const uint64_t extent_count = image.count_extents();
@@ -113,8 +113,8 @@ Task<Status> set_replica_aside(RoutedReplica source, std::string prefix) {
   CO_RETURN_IF_ERROR(co_await storage.sync_directory());
   spdlog::warn(
       "another replica of stripe {} of file {} has changes from after a later restore; this one is "
-      "kept as {}/{}{}-{}*",
-      key.stripe, key.file_id, source.disk->get_path(), prefix, key.file_id, key.stripe);
+      "kept as {}/{}{}*",
+      key.stripe, key.file_id, source.disk->get_path(), prefix, key.get_name_prefix());
   co_await source.replica->remove();
   co_return Status();
 }
@@ -137,7 +137,7 @@ std::vector<RoutedReplica> Inventory::list_copies(FileId file_id) const {
     for (ReplicaKey key{file_id, 0};;) {
       const ReplicaPointer replica = disk->get_replicas().find_next_replica(key);
       if (!replica || replica->get_key().file_id != file_id) break;
-      key.stripe = replica->get_key().stripe + 1;
+      key = replica->get_key().get_successor();
       if (replica->has_log()) copies.push_back({disk, replica});
     }
   }

@@ -3,6 +3,7 @@
 #include "data/index/index_limits.h"
 #include "data/service/data_map.h"
 #include "data/service/lost_holes.h"
+#include "data/service/read_planner.h"
 #include "data/service/request_checks.h"
 
 namespace leasefs::data {
@@ -42,14 +43,6 @@ Result<uint64_t> check_read(const pb::Ticket& ticket, const pb::Read::Request& r
                       byte_count, kMaxTransferSize);
   }
   return byte_count;
-}
-
-DiskReadPlan plan_read(const ExtentIndex& index, const pb::Read::Request& request) {
-  DiskReadPlan plan;
-  for (int i = 0; i < request.offsets_size(); ++i) {
-    plan.add_range(index, {request.offsets(i), request.offsets(i) + request.lengths(i)});
-  }
-  return plan;
 }
 
 template <typename M>
@@ -106,7 +99,8 @@ ClientService::Outcome<pb::Confirm> ClientService::handle_confirm(rpc::Call<pb::
   if (request.transaction() == 0) {
     co_return make_error(ErrorCode::kInvalidArgument, "CONFIRM has transaction 0");
   }
-  const ReplicaKey key{ticket.file_id(), request.stripe()};
+  CO_RETURN_IF_ERROR(check_ticket_shard(ticket, request.shard_index()));
+  const ReplicaKey key{ticket.file_id(), request.stripe(), request.shard_index()};
   if (router_.needs_update(key, ticket.epoch())) {
     co_await router_.wait_for_update(key, ticket.epoch());
     CO_RETURN_IF_ERROR(server_.admission.admit_ticket(request.ticket(), key.stripe));
@@ -145,10 +139,13 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
   CO_ASSIGN_OR_RETURN(const pb::Ticket ticket,
                       server_.admission.admit_ticket(request.ticket(), request.stripe()));
   CO_ASSIGN_OR_RETURN(const uint64_t byte_count, check_read(ticket, request));
+  CO_ASSIGN_OR_RETURN(const RedundancyScheme scheme,
+                      check_ticket_shard(ticket, request.shard_index()));
   Future<ExpiryVerifier::TimeBound> time_bound = expiry_verifier_.request_time(ticket);
   server_.write_scheduler.record_read(byte_count);
-  CO_ASSIGN_OR_RETURN(const RoutedReplica target,
-                      router_.find_or_add_replica({ticket.file_id(), request.stripe()}));
+  CO_ASSIGN_OR_RETURN(
+      const RoutedReplica target,
+      router_.find_or_add_replica({ticket.file_id(), request.stripe(), request.shard_index()}));
   CO_RETURN_IF_ERROR(target.disk->check_responsive());
   const ReplicaPointer& replica = target.replica;
   target.disk->get_storage().get_write_throttle().record_read(
@@ -168,8 +165,10 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
                       co_await read_budget_.acquire_permit(call.channel, byte_count));
   ReplicaStore::View view = co_await store->get_view();
   CO_RETURN_IF_ERROR(check_record_fences(ticket, *store));
-  DiskReadPlan plan = plan_read(*view.index, request);
   pb::Read::Reply reply;
+  CO_ASSIGN_OR_RETURN(DiskReadPlan plan,
+                      plan_read(server_.runtime, *view.index, scheme, request, reply));
+  const uint64_t original_size = plan.get_size();
   if (request.has_loss()) {
     reply.set_first_lost_offset(find_first_lost_offset(
         *view.index, store->get_state().get_summary().lost_extents.get(), request));
@@ -178,22 +177,22 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
     *reply.mutable_data_map() = build_data_map(server_.runtime, *view.index, request.map_offset());
   }
   view.index = nullptr;
-  LogRegions regions = find_scattered_regions(plan);
+  LogRegions regions = find_scattered_regions(plan, scheme.data_shard_count);
   const bool is_scattered = !regions.empty();
   if (is_scattered && request.may_prefetch()) {
     co_await store->get_prefetcher().prefetch_regions(std::move(regions), request.offsets(0),
-                                                      byte_count);
+                                                      original_size);
   }
   CO_ASSIGN_OR_RETURN(
       ChecksummedData data,
       co_await store->read(std::move(plan),
                            request.accepts_blocks() ? OutputForm::kBlocks : OutputForm::kOriginal));
   const uint64_t payload_size = get_total_size(data.buffers);
-  if (payload_size < byte_count) *reply.mutable_pieces() = std::move(data.pieces.value());
+  if (payload_size < original_size) *reply.mutable_pieces() = std::move(data.pieces.value());
   CO_RETURN_IF_ERROR(co_await expiry_verifier_.verify_expiry(ticket, co_await time_bound));
   CO_RETURN_IF_ERROR(server_.admission.check_ticket(ticket));
   server_.metrics.read_bytes.Increment(payload_size);
-  server_.metrics.original_read_bytes.Increment(byte_count);
+  server_.metrics.original_read_bytes.Increment(byte_count / scheme.data_shard_count);
   server_.metrics.read_seconds.Observe(convert_to_seconds(server_.runtime.get_time() - start_time));
   reply.set_version(view.version);
   reply.set_is_scattered(is_scattered);
@@ -232,7 +231,7 @@ ClientService::Outcome<pb::InspectReplica> ClientService::handle_inspect_replica
   CO_RETURN_IF_ERROR(router_.check_started());
   pb::InspectReplica::Reply reply;
   const RoutedReplica target =
-      router_.find_replica({call.request.file_id(), call.request.stripe()});
+      router_.find_stripe_replica(call.request.file_id(), call.request.stripe());
   const ReplicaPointer& replica = target.replica;
   if (!replica) co_return reply;
   CO_RETURN_IF_ERROR(target.disk->check_responsive());

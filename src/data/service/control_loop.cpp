@@ -200,7 +200,7 @@ Task<> ControlLoop::send_heartbeat(rpc::ChannelPointer channel) {
   unacknowledged_report_count_ -= request.reports_size();
   if (!response) {
     for (const pb::ReplicaReport& report : request.reports()) {
-      const ReplicaKey key{report.file_id(), report.stripe()};
+      const ReplicaKey key{report.file_id(), report.stripe(), report.shard_index()};
       if (const DiskPointer disk = router_.find_replica(key).disk) {
         disk->get_replicas().get_context().unreported.insert(key);
       }

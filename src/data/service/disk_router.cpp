@@ -75,16 +75,12 @@ uint64_t add_copy_overhead(uint64_t copy_bytes) {
   return copy_bytes + copy_bytes / kCopiedBytesPerOverheadByte;
 }
 
-ReplicaKey get_next_key(ReplicaKey key) {
-  return {key.file_id, key.stripe + 1};
-}
-
 size_t count_file_replicas(DiskStore& disk, FileId file_id) {
   size_t count = 0;
   for (ReplicaKey key{file_id, 0};; ++count) {
     const ReplicaPointer replica = disk.get_replicas().find_next_replica(key);
     if (!replica || replica->get_key().file_id != file_id) return count;
-    key = get_next_key(replica->get_key());
+    key = replica->get_key().get_successor();
   }
 }
 
@@ -135,7 +131,7 @@ Task<> DiskRouter::add_disk(DiskPointer disk) {
   const ReplicaTable& added = disk->get_replicas();
   absl::btree_set<ReplicaKey> outranked_keys;
   for (ReplicaKey key; const ReplicaPointer replica = added.find_next_replica(key);) {
-    key = get_next_key(replica->get_key());
+    key = replica->get_key().get_successor();
     const RoutedReplica other = find_replica(replica->get_key());
     if (!other.replica || !other.replica->has_log() || is_complete(*other.replica) ||
         other.disk->is_stalled()) {
@@ -156,7 +152,7 @@ Task<> DiskRouter::add_disk(DiskPointer disk) {
       (is_preferred ? entry : other).superseded_keys.insert(key);
       (is_preferred ? replica : copy)->forget_assignment();
     }
-    key = get_next_key(key);
+    key = key.get_successor();
   }
   entries_.push_back(std::move(entry));
   handle_disk_change();
@@ -250,6 +246,21 @@ RoutedReplica DiskRouter::find_replica(ReplicaKey key) const {
   return {};
 }
 
+RoutedReplica DiskRouter::find_stripe_replica(FileId file_id, uint32_t stripe) const {
+  RoutedReplica best;
+  for (const Entry& entry : entries_) {
+    for (ReplicaKey key{file_id, stripe};; key = key.get_successor()) {
+      const ReplicaPointer next = entry.disk->get_replicas().find_next_replica(key);
+      if (!next || (key = next->get_key()) >= ReplicaKey{file_id, stripe + 1}) break;
+      if (entry.find_replica(key) &&
+          (!best.replica || next->get_assignment().epoch > best.replica->get_assignment().epoch)) {
+        best = {entry.disk, next};
+      }
+    }
+  }
+  return best;
+}
+
 Result<RoutedReplica> DiskRouter::find_or_add_replica(ReplicaKey key, uint64_t copy_bytes) {
   if (RoutedReplica found = find_replica(key); found.replica) return found;
   RETURN_IF_ERROR(check_started());
@@ -261,7 +272,7 @@ Result<RoutedReplica> DiskRouter::find_or_add_replica(ReplicaKey key, uint64_t c
 void DiskRouter::reassign_blocked_copy(const pb::FileUpdate& file,
                                        const pb::ReplicaUpdate& update) {
   if (update.state() != pb::REPLICA_SYNCING || update.copy_bytes() == 0) return;
-  const ReplicaKey key{file.file_id(), update.stripe()};
+  const ReplicaKey key = get_replica_key(file, update);
   const auto [disk, replica] = find_replica(key);
   // An owner other than the table and this function is a task that may still append to the replica.
   if (!replica || replica.use_count() > 2 || !is_restartable_copy(*replica) ||
@@ -425,7 +436,7 @@ Status DiskRouter::apply_update(const pb::FileUpdate& update, bool may_remove) {
 Status DiskRouter::split_update(const pb::FileUpdate& update, bool may_remove) {
   const FileId file_id = update.file_id();
   const auto is_new_copy = [&](const pb::ReplicaUpdate& replica) {
-    return replica.copy_bytes() > 0 && !find_replica({file_id, replica.stripe()}).replica;
+    return replica.copy_bytes() > 0 && !find_replica(get_replica_key(update, replica)).replica;
   };
   if (std::ranges::any_of(update.replicas(), is_new_copy)) {
     // The bytes that were copied since the last report would count twice.
@@ -438,7 +449,7 @@ Status DiskRouter::split_update(const pb::FileUpdate& update, bool may_remove) {
   for (const pb::ReplicaUpdate& replica : update.replicas()) {
     if (replica.version() == 0 && replica.state() != pb::REPLICA_SYNCING) continue;
     reassign_blocked_copy(update, replica);
-    RETURN_IF_ERROR(find_or_add_replica({file_id, replica.stripe()}, replica.copy_bytes()));
+    RETURN_IF_ERROR(find_or_add_replica(get_replica_key(update, replica), replica.copy_bytes()));
   }
   if (update.epoch() > 1) {
     if (update_epochs_.size() >= kMaxUpdateEpochCount) update_epochs_.erase(update_epochs_.begin());
@@ -446,20 +457,18 @@ Status DiskRouter::split_update(const pb::FileUpdate& update, bool may_remove) {
     update_applied_.notify_all();
   }
   for (Entry& entry : entries_) {
-    absl::btree_set<uint32_t> kept_stripes;
-    // Returns true if the disk has the copy that is in use.
-    const auto route_stripe = [&](uint32_t stripe) {
-      if (entry.superseded_keys.contains({file_id, stripe})) kept_stripes.insert(stripe);
-      return entry.find_replica({file_id, stripe}) != nullptr;
-    };
+    absl::btree_set<ReplicaKey> kept_keys;
     pb::FileUpdate part;
     part.set_file_id(file_id);
     part.set_epoch(update.epoch());
+    *part.mutable_scheme() = update.scheme();
     for (const pb::ReplicaUpdate& replica : update.replicas()) {
-      if (route_stripe(replica.stripe())) *part.add_replicas() = replica;
+      const ReplicaKey key = get_replica_key(update, replica);
+      if (entry.superseded_keys.contains(key)) kept_keys.insert(key);
+      if (entry.find_replica(key)) *part.add_replicas() = replica;
     }
     RETURN_IF_ERROR(
-        entry.disk->get_replicas().apply_update(part, may_remove, std::move(kept_stripes)));
+        entry.disk->get_replicas().apply_update(part, may_remove, std::move(kept_keys)));
   }
   return {};
 }

@@ -33,6 +33,9 @@ class DiskRouter {
   [[nodiscard]] Status check_started() const;
 
   [[nodiscard]] RoutedReplica find_replica(ReplicaKey key) const;
+  // For questions about the extents, which all shards of a stripe share: returns the one that the
+  // latest update has assigned to this server, or else any.
+  [[nodiscard]] RoutedReplica find_stripe_replica(FileId file_id, uint32_t stripe) const;
   // Fails with kNotReady if no disk works. `copy_bytes` is the size of a replica that is copied.
   Result<RoutedReplica> find_or_add_replica(ReplicaKey key, uint64_t copy_bytes = 0);
   // True if `key` has no disk yet, and the update that may carry its size in `epoch` is missing.

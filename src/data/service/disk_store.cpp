@@ -108,6 +108,7 @@ std::optional<pb::ReplicaReport> DiskStore::make_report(const Replica& replica,
   if (!report) {
     report.emplace().set_file_id(key.file_id);
     report->set_stripe(key.stripe);
+    report->set_shard_index(key.shard_index);
     report->set_epoch(replica.get_assignment().epoch);
   }
   report->set_has_failed(true);

@@ -20,6 +20,14 @@ Status check_ticket_stripe(const pb::Ticket& ticket, uint32_t stripe) {
                     ticket.stripe_count());
 }
 
+Result<RedundancyScheme> check_ticket_shard(const pb::Ticket& ticket, uint32_t shard_index) {
+  ASSIGN_OR_RETURN(RedundancyScheme scheme, decode_scheme(ticket.scheme()));
+  if (!scheme.is_erasure_coded()) scheme = {};
+  if (shard_index < scheme.get_replica_count()) return scheme;
+  return make_error(ErrorCode::kBadTicket, "shard_index {} is outside the ticket's {} shards",
+                    shard_index, scheme.get_replica_count());
+}
+
 Status check_server_name(const std::string& expected_name, const std::string& own_name) {
   if (expected_name.empty() || expected_name == own_name) return {};
   return make_error(ErrorCode::kDisconnected, "the address of {} now belongs to {}", expected_name,

@@ -30,6 +30,9 @@ class RangeChecker {
 };
 
 Status check_ticket_stripe(const pb::Ticket& ticket, uint32_t stripe);
+// Returns the scheme of the ticket's file, which is one mirror for any number of them, if it has
+// `shard_index`.
+Result<RedundancyScheme> check_ticket_shard(const pb::Ticket& ticket, uint32_t shard_index);
 // Fails with kDisconnected, so that the client fetches the server map again.
 Status check_server_name(const std::string& expected_name, const std::string& own_name);
 // Applies the fences that truncate and abort records carry.

@@ -54,7 +54,7 @@ uint64_t count_pending_bytes(DiskContext& disk) {
 void encode_file_replicas(const ReplicaTable& replicas, FileId file_id, pb::SpaceReport& report) {
   for (ReplicaPointer replica = replicas.find_next_replica({file_id, 0});
        replica && replica->get_key().file_id == file_id;
-       replica = replicas.find_next_replica({file_id, replica->get_key().stripe + 1})) {
+       replica = replicas.find_next_replica(replica->get_key().get_successor())) {
     if (replica->has_log()) encode_replica_size(*replica, report);
   }
 }

@@ -12,7 +12,7 @@ uint64_t count_uncommitted_bytes(const ReplicaState& state, uint64_t min_offset)
   uint64_t byte_count = 0;
   for (const auto& [id, batch] : state.get_uncommitted_batches()) {
     if (min_offset == 0 && !batch->extents.empty()) {
-      byte_count += batch->payload->get_original_size();
+      byte_count += batch->payload->get_described_size();
       continue;
     }
     for (const Extent& extent : batch->extents) {
@@ -40,7 +40,7 @@ Task<Result<rpc::Response<pb::MeasureReplicas>>> UsageMeter::measure_replicas(
 Task<pb::MeasureReplicas::Measurement> UsageMeter::measure_replica(pb::MeasureReplicas::Query query,
                                                                    LocalTime deadline) {
   pb::MeasureReplicas::Measurement measurement;
-  const RoutedReplica target = router_.find_replica({query.file_id(), query.stripe()});
+  const RoutedReplica target = router_.find_stripe_replica(query.file_id(), query.stripe());
   measurement.set_is_valid(!target.replica && query.min_version() == 0);
   if (!target.replica || !target.disk->check_responsive()) co_return measurement;
   const Result<StorePointer> store = co_await target.replica->wait_for_version(

@@ -23,10 +23,22 @@ Status check_lost_writes(const pb::Ticket& ticket, const RangeChecker& checker,
                     hull.range.offset, hull.range.end, hull.stamp);
 }
 
+Status check_scheme(const pb::Ticket& ticket, const pb::Batch& batch) {
+  ASSIGN_OR_RETURN(const RedundancyScheme scheme,
+                   check_ticket_shard(ticket, batch.fragment().shard_index()));
+  const RedundancyScheme batch_scheme =
+      batch.has_fragment() ? FragmentGeometry::from_message(batch.fragment()).scheme
+                           : RedundancyScheme();
+  if (batch_scheme == scheme) return {};
+  return make_error(ErrorCode::kBadTicket, "a batch is encoded as {}; the ticket has {}",
+                    format_erasure_coding(batch_scheme), format_erasure_coding(scheme));
+}
+
 Status check_permission(const pb::Ticket& ticket, const RangeChecker& checker,
                         const DecodedWrite::Part& part) {
   const pb::Batch& batch = part.batch;
   RETURN_IF_ERROR(check_ticket_stripe(ticket, part.stripe));
+  RETURN_IF_ERROR(check_scheme(ticket, batch));
   if (batch.layout_id() != ticket.layout_id()) {
     return make_error(ErrorCode::kBadTicket, "a batch of layout {} has the ticket of layout {}",
                       batch.layout_id(), ticket.layout_id());

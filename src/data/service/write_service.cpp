@@ -10,7 +10,8 @@ namespace {
 Task<Status> store_batch(DiskContext& disk, Replica& replica, const pb::Ticket& ticket,
                          DecodedWrite::Part& part) {
   CO_RETURN_IF_ERROR(check_total_index_memory(disk, replica, true));
-  if (part.batch.has_blocks()) {
+  // A compressed block spans several fragments, so only a reader can verify it.
+  if (part.batch.has_blocks() && !part.batch.has_fragment()) {
     CO_RETURN_IF_ERROR(co_await verify_blocks(disk.storage, part.payload, part.batch.blocks()));
   }
   CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica.load_store());
@@ -146,7 +147,7 @@ std::vector<Task<Status>> WriteService::list_update_waits(const DecodedWrite& wr
   for (const DecodedWrite::Part& part : write.parts) {
     if (!part.status) continue;
     const pb::Ticket& ticket = *write.tickets[part.ticket_index];
-    const ReplicaKey key{ticket.file_id(), part.stripe};
+    const ReplicaKey key{ticket.file_id(), part.stripe, part.batch.fragment().shard_index()};
     if (router_.needs_update(key, ticket.epoch()))
       waits.push_back(wait_for_update(key, ticket.epoch()));
   }
@@ -176,7 +177,8 @@ Task<> WriteService::store_parts(std::shared_ptr<DecodedWrite> write, rpc::Chann
   for (size_t index = 0; index < write->parts.size(); ++index) {
     DecodedWrite::Part& part = write->parts[index];
     if (!part.status) continue;
-    const ReplicaKey key{write->tickets[part.ticket_index]->file_id(), part.stripe};
+    const ReplicaKey key{write->tickets[part.ticket_index]->file_id(), part.stripe,
+                         part.batch.fragment().shard_index()};
     Result<RoutedReplica> target = router_.find_or_add_replica(key);
     part.status = target ? target->disk->admit_write(key) : tl::unexpected(target.error());
     if (!part.status) continue;
@@ -200,6 +202,7 @@ Task<> WriteService::store_part(std::shared_ptr<PartTracker> tracker, size_t par
   const uint64_t byte_count = part.payload.size();
   uint64_t original_size = 0;
   for (const Extent& extent : part.extents) original_size += extent.length;
+  original_size = original_size * byte_count / get_batch_size(part.batch, byte_count);
   DiskContext& disk = target.disk->get_context();
   DiskStore::RunningWrite write(*target.disk, target.replica->get_key(), ticket, channel,
                                 byte_count, [&tracker = *tracker, part_index](Status status) {

@@ -227,7 +227,7 @@ TEST_F(CompressedReplicaTest, ServerRaisesTheFormatVersionOfItsDirectory) {
   get_value(simulator_.run_task(identity.file->sync()));
   restart_server(0);
   cut_power(0);
-  EXPECT_EQ(reinterpret_cast<const HeaderPrefix*>(read_block().data())->format_version, 2);
+  EXPECT_EQ(reinterpret_cast<const HeaderPrefix*>(read_block().data())->format_version, 3);
 }
 
 }  // namespace

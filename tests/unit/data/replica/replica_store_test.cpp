@@ -170,7 +170,7 @@ TEST_F(ReplicaStoreTest, RefusesOtherFormatVersion) {
   Buffer block = encode_log_header({.identity = {kKey}});
   std::array<uint32_t, 14> words{};
   std::memcpy(words.data(), block.data(), sizeof(words));
-  words[1] = 3;
+  words[1] = 4;
   words[2] = 0;
   words[2] = compute_crc32c({reinterpret_cast<const char*>(words.data()), sizeof(words)});
   std::memcpy(block.data(), words.data(), sizeof(words));

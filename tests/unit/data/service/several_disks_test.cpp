@@ -1,4 +1,5 @@
 // Server 0 has three disks.
+#include "data/disk/replica_key.h"
 #include "unit/data/server_fixture.h"
 
 namespace leasefs::data {

@@ -1,0 +1,214 @@
+#include "data/copy/fragment_fetcher.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/erasure/row_codec.h"
+
+namespace leasefs::data {
+namespace {
+
+// By shard index, the cells that the peers have sent of one batch.
+using PeerCells = std::vector<CellMap>;
+
+// Returns the cells of further shards that the decoding of `row` needs.
+size_t count_lacking_cells(const FragmentGeometry& geometry, uint32_t row, const PeerCells& cells) {
+  size_t known_count = 0;
+  for (size_t index = 0; index < cells.size(); ++index) {
+    if (geometry.get_cell_size(index, row) == 0 || cells[index].contains(row)) ++known_count;
+  }
+  return subtract_saturating(geometry.scheme.data_shard_count, known_count);
+}
+
+// Returns the cell of `fragment` in `row`, or nullopt if the row fails its checksum.
+std::optional<Buffer> decode_cell(RowCodec& codec, const StoredFragment& fragment, uint32_t row,
+                                  const PeerCells& peer_cells, const Buffer& scratch) {
+  const FragmentGeometry& geometry = fragment.geometry;
+  RowCells cells;
+  for (size_t index = 0; index < peer_cells.size(); ++index) {
+    const auto found = peer_cells[index].find(row);
+    if (found != peer_cells[index].end()) cells[index] = found->second.get_view();
+  }
+  if (!codec.decode_row(geometry, row, cells, fragment.row_checksums[row], scratch.data())) {
+    return std::nullopt;
+  }
+  std::array<char*, kMaxShardCount> slots;
+  for (size_t index = 0; index < peer_cells.size(); ++index) {
+    slots[index] = scratch.data() + index * kCellSize;
+    cells[index] = {slots[index], geometry.get_cell_size(index, row)};
+  }
+  const auto [data_count, parity_count] = geometry.scheme;
+  if (fragment.shard_index >= data_count) {
+    codec.encode_row(cells, std::span(slots).subspan(data_count, parity_count));
+  }
+  return Buffer::copy_from(cells[fragment.shard_index]);
+}
+
+}  // namespace
+
+struct FragmentFetcher::Transfer {
+  FragmentDrafts drafts;
+  std::vector<PeerCells> peer_cells;  // One per draft.
+
+  // Invokes `visit` with the draft's index, the row and count_lacking_cells() of each needed cell.
+  template <typename Visitor>
+  void visit_needed_cells(Visitor visit) const {
+    for (size_t index = 0; index < drafts.size(); ++index) {
+      visit_rows(drafts[index].find_needed_rows(), [&](uint32_t row) {
+        visit(index, row,
+              count_lacking_cells(drafts[index].get_fragment().geometry, row, peer_cells[index]));
+      });
+    }
+  }
+
+  // The least number of further sources, unless one has the target's shard index.
+  [[nodiscard]] size_t count_needed_sources() const {
+    size_t source_count = 0;
+    visit_needed_cells([&](size_t /*index*/, uint32_t /*row*/, size_t lacking_count) {
+      source_count = std::max(source_count, lacking_count);
+    });
+    return source_count;
+  }
+
+  // Returns one element per draft.
+  [[nodiscard]] FragmentRowsList select_rows(uint32_t shard_index) const {
+    FragmentRowsList selected;
+    for (const FragmentDraft& draft : drafts) selected.push_back({draft.original.payload});
+    visit_needed_cells([&](size_t index, uint32_t row, size_t lacking_count) {
+      if (lacking_count > 0 && shard_index < peer_cells[index].size() &&
+          drafts[index].get_fragment().geometry.get_cell_size(shard_index, row) > 0 &&
+          !peer_cells[index][shard_index].contains(row)) {
+        selected[index].rows.add_range({row, row + 1});
+      }
+    });
+    return selected;
+  }
+
+  // Returns the number of rows that fail their checksum.
+  size_t decode_cells() {
+    const RedundancyScheme scheme = drafts.front().get_fragment().geometry.scheme;
+    RowCodec codec(scheme);
+    const Buffer scratch = Buffer::allocate(size_t{scheme.get_replica_count()} * kCellSize);
+    size_t failure_count = 0;
+    visit_needed_cells([&](size_t index, uint32_t row, size_t lacking_count) {
+      const StoredFragment& fragment = drafts[index].get_fragment();
+      if (lacking_count > 0 || fragment.geometry.scheme != scheme) return;
+      if (auto cell = decode_cell(codec, fragment, row, peer_cells[index], scratch)) {
+        drafts[index].cells[row] = std::move(*cell);
+      } else {
+        ++failure_count;
+      }
+    });
+    return failure_count;
+  }
+};
+
+FragmentFetcher::FragmentFetcher(CopyTarget target, ShardSources& sources) : target_(target) {
+  for (ShardSource& source : sources) sources_.push_back(&source);
+  // The order differs between the shards that are rebuilt at once, which spreads their reads.
+  const uint32_t own_index = target.replica.get_key().shard_index;
+  std::ranges::sort(sources_, {}, [own_index](const ShardSource* source) {
+    return std::tuple(source->shard_index != own_index, source->reply.is_incomplete(),
+                      source->shard_index - own_index, source->reply.session_id());
+  });
+}
+
+uint32_t FragmentFetcher::get_amplification() const {
+  const bool has_twin = !sources_.empty() && !sources_.front()->reply.is_incomplete() &&
+                        sources_.front()->shard_index == target_.replica.get_key().shard_index;
+  return has_twin ? 1 : target_.replica.get_assignment().data_shard_count;
+}
+
+Task<Status> FragmentFetcher::fetch_cells(FragmentDrafts& drafts) {
+  if (drafts.empty()) co_return Status();
+  const auto transfer = std::make_shared<Transfer>(std::move(drafts));
+  uint64_t byte_count = 0;
+  for (const FragmentDraft& draft : transfer->drafts) {
+    transfer->peer_cells.emplace_back(draft.get_fragment().geometry.scheme.get_replica_count());
+    byte_count += draft.original.get_size() * get_amplification();
+  }
+  const uint32_t own_index = target_.replica.get_key().shard_index;
+  Status status;
+  for (auto next = sources_.begin(); next != sources_.end() && status;) {
+    size_t source_count = transfer->count_needed_sources();
+    if (source_count == 0) break;
+    if ((*next)->shard_index == own_index) source_count = 1;
+    std::vector<Task<Status>> fetches;
+    for (; next != sources_.end() && fetches.size() < source_count; ++next) {
+      if ((*next)->status) fetches.push_back(fetch_from_source(**next, *transfer));
+    }
+    status = co_await wait_for_all(target_.server.runtime, std::move(fetches));
+  }
+  const auto failure_count = std::make_shared<size_t>();
+  co_await target_.server.storage.run_computation(
+      byte_count, [transfer, failure_count] { *failure_count = transfer->decode_cells(); });
+  if (*failure_count > 0) {
+    spdlog::error("{} rows that were decoded for {} fail their checksums", *failure_count,
+                  target_.store.get_log().get_name());
+  }
+  for (const ShardSource* source : sources_) {
+    if (status && !source->status && transfer->count_needed_sources() > 0) status = source->status;
+  }
+  drafts = std::move(transfer->drafts);
+  co_return status;
+}
+
+// Fails only with kRetryLater. Any other error ends the use of the source.
+Task<Status> FragmentFetcher::fetch_from_source(ShardSource& source, Transfer& transfer) {
+  const FragmentRowsList requested = transfer.select_rows(source.shard_index);
+  pb::FetchFragments::Request request;
+  // Only the source of a move serves many targets. Deferring one of k would waste the other
+  // replies.
+  request.set_is_background(!target_.replica.is_copy_urgent() &&
+                            source.shard_index == target_.replica.get_key().shard_index);
+  uint64_t byte_count = 0;
+  for (const FragmentRows& fragment : requested) {
+    const StoredFragment& description = *fragment.payload->fragment;
+    pb::FetchFragments::Rows& message = *request.add_batches();
+    message.set_layout_id(description.batch_id.layout_id);
+    message.set_transaction(description.batch_id.transaction);
+    message.set_sequence(description.batch_id.sequence);
+    fragment.rows.encode_ranges(*message.mutable_rows());
+    for (const ByteRange rows : fragment.rows.get_ranges()) {
+      byte_count += description.geometry.sum_cell_sizes(source.shard_index, rows);
+    }
+  }
+  if (byte_count == 0) co_return Status();
+  auto response =
+      co_await source.session.fetch_from_source<pb::FetchFragments>(std::move(request), byte_count);
+  if (has_error(response, ErrorCode::kRetryLater)) co_return tl::unexpected(response.error());
+  Status status = response.map([](const auto&) {});
+  if (status) status = co_await add_reply(source, requested, std::move(*response), transfer);
+  if (!status) source.status = std::move(status);
+  co_return Status();
+}
+
+Task<Status> FragmentFetcher::add_reply(const ShardSource& source,
+                                        const FragmentRowsList& requested,
+                                        rpc::Response<pb::FetchFragments> response,
+                                        Transfer& transfer) {
+  const pb::FetchFragments::Reply& reply = response.reply;
+  Buffer bytes = make_contiguous(response.payload);
+  CO_RETURN_IF_ERROR(
+      co_await verify_payload(target_.server.storage, bytes, reply.chunk_checksums()));
+  may_have_missed_bytes_ |= !reply.is_loss_permanent();
+  bool is_valid = std::ssize(requested) == reply.batches_size();
+  for (size_t index = 0; index < requested.size() && is_valid; ++index) {
+    const RangeSet rows = RangeSet::decode_ranges(reply.batches(index).rows());
+    if (rows.is_empty()) continue;
+    FragmentDraft& draft = transfer.drafts[index];
+    const StoredFragment& fragment = draft.get_fragment();
+    RangeSet unrequested = rows;
+    for (const ByteRange range : requested[index].rows.get_ranges())
+      unrequested.remove_range(range);
+    is_valid =
+        unrequested.is_empty() && take_cells(fragment.geometry, source.shard_index, rows, bytes,
+                                             source.shard_index == fragment.shard_index
+                                                 ? draft.cells
+                                                 : transfer.peer_cells[index][source.shard_index]);
+  }
+  if (is_valid && bytes.empty()) co_return Status();
+  co_return make_error(ErrorCode::kCorrupt, "shard {} sent rows that were not requested",
+                       source.shard_index);
+}
+
+}  // namespace leasefs::data

@@ -1,0 +1,51 @@
+// Obtains the cells of one shard from the peers: as they are from a peer with the same shard index,
+// and else by decoding the rows of the others. Each row may come from different peers.
+#pragma once
+
+#include <list>
+
+#include "data/copy/copy_target.h"
+#include "data/copy/peer_session.h"
+#include "data/replica/fragment_io.h"
+
+namespace leasefs::data {
+
+struct ShardSource {
+  ShardSource(Runtime& runtime, rpc::ChannelPointer channel, uint32_t shard_index,
+              pb::OpenCopy::Reply reply)
+      : session(runtime, std::move(channel), reply.session_id()),
+        shard_index(shard_index),
+        reply(std::move(reply)) {}
+
+  PeerSession session;
+  uint32_t shard_index;
+  pb::OpenCopy::Reply reply;
+  Status status;  // After an error, it is not asked again.
+};
+using ShardSources = std::list<ShardSource>;
+
+class FragmentFetcher {
+ public:
+  FragmentFetcher(CopyTarget target, ShardSources& sources);
+
+  // The bytes that arrive for each byte of this shard.
+  [[nodiscard]] uint32_t get_amplification() const;
+  // Adds the needed cells that the sources can supply. Fails if some remain and a source has
+  // failed, or with kRetryLater if a source defers the transfer.
+  Task<Status> fetch_cells(FragmentDrafts& drafts);
+  // True if a source has refused cells that it might supply later.
+  [[nodiscard]] bool may_have_missed_bytes() const { return may_have_missed_bytes_; }
+
+ private:
+  struct Transfer;
+
+  Task<Status> fetch_from_source(ShardSource& source, Transfer& transfer);
+  Task<Status> add_reply(const ShardSource& source, const FragmentRowsList& requested,
+                         rpc::Response<pb::FetchFragments> response, Transfer& transfer);
+
+  CopyTarget target_;
+  std::vector<ShardSource*> sources_;  // The best first.
+  bool may_have_missed_bytes_ = false;
+};
+
+}  // namespace leasefs::data
