@@ -6,7 +6,8 @@ BUILD_DIRECTORY := build/$(PRESET)
 CORE_COUNT := $(shell nproc)
 MEMORY_GIB := $(shell awk '/^MemTotal:/ { print int($$2 / 2^20) }' /proc/meminfo)
 # On average, a system test uses 0.6 cores and 1.3 GiB. On two cores, one test runs at a time.
-SYSTEM_TEST_JOBS ?= $(shell awk 'BEGIN { jobs = int(($(CORE_COUNT) * 7) / 8); \
+WORKER_PERCENT ?= 88
+SYSTEM_TEST_JOBS ?= $(shell awk 'BEGIN { jobs = int($(CORE_COUNT) * $(WORKER_PERCENT) / 100); \
 	if (jobs > $(MEMORY_GIB) / 3) jobs = int($(MEMORY_GIB) / 3); print jobs ? jobs : 1 }')
 QUICK_TEST_SECONDS := 4
 # Calls on a mount have no timeout, so a test of a broken build could wait without end.

@@ -49,22 +49,24 @@ function(leasefs_add_component name)
 endfunction()
 
 # Builds the GoogleTest program <name>_test from the .cpp files of the current directory.
-# SHARD_COUNT splits it into that many CTest tests. The other arguments are its link dependencies.
+# SHARD_COUNT splits it into that many CTest tests, and LAUNCHER is a command that starts each. The
+# arguments before these are its link dependencies.
 function(leasefs_add_test name)
-  cmake_parse_arguments(option "" SHARD_COUNT "" ${ARGN})
+  cmake_parse_arguments(option "" SHARD_COUNT LAUNCHER ${ARGN})
   leasefs_find_sources(sources *.cpp)
   add_executable(${name}_test ${sources})
   set_target_properties(${name}_test PROPERTIES UNITY_BUILD ${LEASEFS_UNITY_BUILD})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock rapidcheck
                                              ${option_UNPARSED_ARGUMENTS})
+  set(command ${option_LAUNCHER} $<TARGET_FILE:${name}_test>)
   if(NOT option_SHARD_COUNT)
-    add_test(NAME ${name}_test COMMAND ${name}_test)
+    add_test(NAME ${name}_test COMMAND ${command})
     return()
   endif()
   math(EXPR last_index "${option_SHARD_COUNT} - 1")
   foreach(index RANGE ${last_index})
-    add_test(NAME ${name}_test_${index} COMMAND ${name}_test)
+    add_test(NAME ${name}_test_${index} COMMAND ${command})
     set_tests_properties(${name}_test_${index} PROPERTIES ENVIRONMENT
                          "GTEST_TOTAL_SHARDS=${option_SHARD_COUNT};GTEST_SHARD_INDEX=${index}")
   endforeach()
