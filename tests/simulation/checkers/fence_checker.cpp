@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "common/checksum.h"
+#include "protocol/erasure/batch_split.h"
 #include "protocol/layout.pb.h"
 #include "protocol/placement.h"
 #include "protocol/write_request.h"
@@ -20,6 +21,10 @@ ByteRange get_range(const Extent& extent) {
 
 std::vector<Extent> decode_extents(const pb::Batch& batch) {
   if (batch.has_lost_writes()) return {};
+  if (batch.has_fragment()) {
+    const auto geometry = FragmentGeometry::from_message(batch.fragment());
+    return decode_batch(batch, geometry.get_fragment_size(batch.fragment().shard_index())).value();
+  }
   const auto& sizes = batch.has_blocks() ? batch.blocks().stored_sizes() : batch.lengths();
   return decode_batch(batch, std::accumulate(sizes.begin(), sizes.end(), size_t{0})).value();
 }
@@ -29,11 +34,14 @@ std::vector<Extent> decode_extents(const pb::Batch& batch) {
 ReplayedWrite make_replayed_write(const std::string& ticket, const pb::Ticket& fields,
                                   uint64_t offset) {
   ReplayedWrite write{.payload = {Buffer::copy_from("x")}};
-  add_write_part(
-      write.request, ticket,
-      Striping{fields.stripe_unit(), fields.stripe_count()}.get_stripe(offset),
+  const EncodedBatch batch{
       encode_batch({fields.layout_id(), kFirstReplayTransaction + offset, 0},
-                   std::array{Extent{offset, 1, 1}}, compute_chunk_checksums(write.payload)));
+                   std::array{Extent{offset, 1, 1}}, compute_chunk_checksums(write.payload)),
+      write.payload};
+  // The first fragment of one byte is that byte.
+  add_write_part(write.request, ticket,
+                 Striping{fields.stripe_unit(), fields.stripe_count()}.get_stripe(offset),
+                 split_batch(batch, decode_scheme(fields.scheme()).value()).front().descriptor);
   return write;
 }
 

@@ -22,14 +22,17 @@ void ReplicaChecker::observe_data_calls(FrameMonitor& monitor) {
   monitor.observe_replies<pb::Read>(std::bind_front(&ReplicaChecker::check_read, this));
   monitor.observe_acknowledged_parts([this](const ObservedCall& call, const ObservedPart& part) {
     Stripe& stripe = files_[get_file_id(part.ticket)].stripes[part.stripe];
-    stripe.batches[get_batch_id(part.batch)].acknowledging_servers.insert(call.callee);
+    Batch& batch = stripe.batches[get_batch_id(part.batch)];
+    batch.acknowledging_servers.insert(call.callee);
+    batch.acknowledged_shards.insert(part.batch.fragment().shard_index());
   });
   monitor.observe_replies<pb::Confirm>([this](auto& call, const auto& request, const auto&, auto&) {
     const pb::Ticket ticket = verify_ticket(request.ticket(), ticket_key_).value();
     Stripe& stripe = files_[ticket.file_id()].stripes[request.stripe()];
     for (uint32_t sequence = 0; sequence < request.batch_count(); ++sequence) {
-      stripe.batches[{ticket.layout_id(), request.transaction(), sequence}]
-          .acknowledging_servers.insert(call.callee);
+      Batch& batch = stripe.batches[{ticket.layout_id(), request.transaction(), sequence}];
+      batch.acknowledging_servers.insert(call.callee);
+      batch.acknowledged_shards.insert(request.shard_index());
     }
   });
 }
@@ -44,6 +47,7 @@ void ReplicaChecker::observe_metadata_calls(FrameMonitor& monitor) {
     if (!layout.has_view()) return;
     auto versions = layout.view().stripe_versions();
     const pb::Ticket ticket = verify_ticket(layout.ticket(), ticket_key_).value();
+    files_[layout.file_id()].scheme = decode_scheme(ticket.scheme()).value();
     versions.Resize(static_cast<int>(ticket.stripe_count()), 0);
     files_[layout.file_id()].views.insert(
         {layout.view().change_count(), layout.view().size(), {versions.begin(), versions.end()}});
@@ -75,6 +79,7 @@ void ReplicaChecker::record_batch(const ObservedPart& part, const Buffer& payloa
   const BatchId id = get_batch_id(part.batch);
   Batch& batch = files_[get_file_id(part.ticket)].stripes[part.stripe].batches[id];
   if (part.batch.has_blocks()) report_.increment_counter("compressed batches sent");
+  if (part.batch.has_fragment()) return record_fragment(part, payload);
   EncodedBatch original{part.batch, {payload}};
   LEASEFS_CHECK(decompress_encoded_batch(original));
   std::string bytes(make_contiguous(original.payload).get_view());
@@ -85,6 +90,20 @@ void ReplicaChecker::record_batch(const ObservedPart& part, const Buffer& payloa
   }
   batch.extents = std::move(extents);
   batch.bytes = std::move(bytes);
+}
+
+void ReplicaChecker::record_fragment(const ObservedPart& part, const Buffer& payload) {
+  const BatchId id = get_batch_id(part.batch);
+  Stripe& stripe = files_[get_file_id(part.ticket)].stripes[part.stripe];
+  Batch& batch = stripe.batches[id];
+  std::vector<Extent> extents = decode_batch(part.batch, payload.size()).value();
+  const auto bytes = stripe.coded_batches.add_fragment(part.batch, payload);
+  if (!bytes || (!batch.extents.empty() && batch.extents != extents)) {
+    return report_.add_violation("I2: batch {}/{}/{}: {}", id.layout_id, id.transaction,
+                                 id.sequence, bytes ? "the extents differ" : bytes.error().message);
+  }
+  batch.extents = std::move(extents);
+  if (*bytes) batch.bytes = **bytes;
 }
 
 void ReplicaChecker::record_update(FileId file_id, const pb::ReplicaUpdate& update) {
@@ -147,6 +166,11 @@ void ReplicaChecker::check_commit_record(FileId file_id, uint32_t stripe_index,
   }
   for (uint32_t sequence = 0; sequence < record.batch_count; ++sequence) {
     const Batch& batch = stripe.batches[{record.first_operand, record.second_operand, sequence}];
+    const RedundancyScheme scheme = files_[file_id].scheme;
+    if (scheme.is_erasure_coded() && batch.acknowledged_shards.size() <= scheme.data_shard_count) {
+      report_.add_violation("I1: {} was committed with batch {} on the shards {}", name, sequence,
+                            batch.acknowledged_shards);
+    }
     if (batch.acknowledging_servers.size() >= mirror_count_) continue;
     report_.add_violation("I1: {} was committed with batch {} on {} servers", name, sequence,
                           batch.acknowledging_servers.size());
@@ -209,7 +233,15 @@ void ReplicaChecker::check_read(const ObservedCall& call, const pb::Read::Reques
   }
   report_.increment_counter("replica reads checked");
   Buffer actual = concatenate_buffers(payload);
-  if (reply.has_pieces()) {
+  if (const RedundancyScheme scheme = files_[file_id].scheme; scheme.is_erasure_coded()) {
+    if (request.missing_shard_mask() != 0) report_.increment_counter("degraded reads checked");
+    const auto original = files_[file_id].stripes[request.stripe()].coded_batches.resolve_reply(
+        scheme, request, reply, actual.get_view());
+    if (!original) return report_read(original.error().message);
+    // A reply may end early, and the client asks for the rest.
+    if (!original->empty()) expected.resize(std::min(expected.size(), original->size()));
+    actual = Buffer::copy_from(*original);
+  } else if (reply.has_pieces()) {
     report_.increment_counter("compressed replies checked");
     const auto original = expand_pieces(reply.pieces(), actual.get_view(), expected.size());
     if (!original) return report_read(original.error().message);

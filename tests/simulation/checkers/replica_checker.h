@@ -8,6 +8,7 @@
 #include "protocol/layout.pb.h"
 #include "protocol/stripe_record.h"
 #include "protocol/ticket.h"
+#include "simulation/checkers/coded_batches.h"
 #include "simulation/checkers/frame_monitor.h"
 #include "simulation/checkers/report.h"
 
@@ -27,11 +28,13 @@ class ReplicaChecker {
     std::vector<Extent> extents;
     std::string bytes;
     std::set<const Node*> acknowledging_servers;
+    std::set<uint32_t> acknowledged_shards;
   };
   struct Stripe {
     std::map<BatchId, Batch> batches;
     std::map<uint64_t, StripeRecord> records;  // By version.
     std::vector<StripeRecord> aborts;
+    CodedBatches coded_batches;
   };
   struct View {
     uint64_t change_count;
@@ -41,6 +44,7 @@ class ReplicaChecker {
     auto operator<=>(const View&) const = default;
   };
   struct File {
+    RedundancyScheme scheme;  // From its tickets, so the default for mirrors.
     std::map<uint32_t, Stripe> stripes;
     std::set<View> views;
     // The stripe and version of each commit record.
@@ -56,6 +60,7 @@ class ReplicaChecker {
   void observe_metadata_calls(FrameMonitor& monitor);
   [[nodiscard]] FileId get_file_id(const std::string& ticket) const;
   void record_batch(const ObservedPart& part, const Buffer& payload);
+  void record_fragment(const ObservedPart& part, const Buffer& payload);
   void record_update(FileId file_id, const pb::ReplicaUpdate& update);
   void record_commit_request(const pb::LayoutCommit::Request& request);
   void record_applied_commit(const pb::LayoutCommit::Request& request);

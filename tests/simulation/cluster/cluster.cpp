@@ -178,7 +178,7 @@ Cluster::Cluster(Simulator& simulator, ClusterOptions options)
       report_(simulator),
       monitor_(simulator, network_),
       operator_node_(simulator.add_node("operator")),
-      replica_checker_(monitor_, report_, kTicketKey, options_.metadata.mirror_count),
+      replica_checker_(monitor_, report_, kTicketKey, options_.get_scheme().get_commit_count()),
       fence_checker_(
           operator_node_, network_.attach_node(operator_node_, rpc::Role::kClient), monitor_,
           report_,
@@ -187,6 +187,7 @@ Cluster::Cluster(Simulator& simulator, ClusterOptions options)
                      {options_.session.metadata_addresses}) {
   for (const std::string& name : options_.session.metadata_addresses) {
     auto server_options = options_.metadata;
+    server_options.allows_erasure_coding |= options_.erasure_coding.has_value();
     server_options.name = server_options.listen_address = name;
     metadata_machines_
         .emplace_back(

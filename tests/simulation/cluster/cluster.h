@@ -7,6 +7,7 @@
 #include "client/session/session.h"
 #include "data/data_server.h"
 #include "metadata/metadata_server.h"
+#include "protocol/redundancy_scheme.h"
 #include "rpc/metadata_link.h"
 #include "simulation/checkers/fence_checker.h"
 #include "simulation/checkers/replica_checker.h"
@@ -18,12 +19,17 @@ namespace leasefs::simulation {
 struct ClusterOptions {
   size_t metadata_server_count = 3;
   size_t data_server_count = 4;
-  size_t disk_count = 1;            // Of each data server.
-  size_t failure_domain_count = 0;  // 0: one for each data server.
+  size_t disk_count = 1;                           // Of each data server.
+  size_t failure_domain_count = 0;                 // 0: one for each data server.
+  std::optional<RedundancyScheme> erasure_coding;  // For the files of a Workload.
   // The Cluster fills in the names, addresses and keys of the following.
   metadata::MetadataServerOptions metadata{.stripe_unit = 256};
   data::DataServerOptions data;
   client::SessionOptions session;
+
+  [[nodiscard]] RedundancyScheme get_scheme() const {
+    return erasure_coding.value_or(RedundancyScheme::create_mirrored(metadata.mirror_count));
+  }
 };
 
 enum class CrashKind { kKill, kPowerLoss };

@@ -4,6 +4,8 @@
 #include <cmath>
 
 #include "data/copy/peer.pb.h"
+#include "metadata/state/full_set.h"
+#include "protocol/placement.h"
 
 namespace leasefs::simulation {
 namespace {
@@ -31,7 +33,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, FaultOptions 
       options_(options),
       random_(cluster.get_simulator().get_random()),
       node_(cluster.get_operator_node()) {
-  for (uint32_t count = 1; count < cluster.get_options().metadata.mirror_count; ++count) {
+  for (uint32_t count = 0; count < cluster.get_options().get_scheme().parity_shard_count; ++count) {
     unreliable_machines_.push_back(&draw_data_machine());
   }
   cluster.get_network().add_send_observer(std::bind_front(&FaultInjector::check_trigger, this));
@@ -79,6 +81,10 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, FaultOptions 
   if (cluster.get_options().disk_count > 1) {
     all_faults.insert(all_faults.end(), 3, FAULT(swap_disk));
     all_faults.push_back(FAULT(restart_without_disk));
+  }
+  if (cluster.get_options().erasure_coding) {
+    all_faults.insert(all_faults.end(), 2, FAULT(crash_two_data_servers));
+    all_faults.insert(all_faults.end(), 2, FAULT(wipe_two_disks));
   }
 #undef FAULT
   const double probability = random_.draw_value({0.1, 0.3, 1.0});
@@ -153,6 +159,35 @@ T& FaultInjector::draw_machine(const std::vector<std::unique_ptr<T>>& machines) 
 
 DataMachine& FaultInjector::draw_unreliable_machine() {
   return *random_.draw_element(unreliable_machines_);
+}
+
+Task<bool> FaultInjector::may_destroy_data(const DataMachine& machine) {
+  if (!cluster_.get_options().erasure_coding || &machine == unreliable_machines_.front()) {
+    co_return true;
+  }
+  const auto servers = co_await cluster_.call_as_operator<pb::GetServers>({}, 1s);
+  if (!servers) co_return false;
+  const auto is_reliable = [&](const ReplicaPlacement& replica) {
+    const auto server =
+        std::ranges::find(servers->servers(), replica.server_id, &pb::ServerAddress::server_id);
+    return replica.is_in_sync() &&
+           std::ranges::count(unreliable_machines_, server->name(), &Machine::get_name) == 0;
+  };
+  for (const std::string& path : workload_.list_paths()) {
+    pb::DescribeLayout::Request request;
+    *request.mutable_location() = client::make_location(path);
+    const auto layout = co_await cluster_.call_as_operator<pb::DescribeLayout>(request, 1s);
+    if (has_error(layout, ErrorCode::kNotFound)) continue;
+    if (!layout) co_return false;
+    const Placement placement = decode_placement(layout->placement()).value();
+    for (const StripePlacement& stripe : placement.stripes) {
+      if (!metadata::has_enough_sources(placement.scheme, stripe.replicas, is_reliable)) {
+        co_return false;
+      }
+    }
+  }
+  cluster_.get_report().increment_counter("losses of a further shard");
+  co_return true;
 }
 
 SimulatedDisk& FaultInjector::draw_disk(DataMachine& machine) {
@@ -292,6 +327,21 @@ Task<> FaultInjector::crash_data_server() {
   return crash_machines({&draw_data_machine()});
 }
 
+Task<> FaultInjector::crash_two_data_servers() {
+  return crash_machines({&draw_data_machine(), &draw_data_machine()});
+}
+
+Task<> FaultInjector::wipe_two_disks() {
+  DataMachine& first = *unreliable_machines_.front();
+  DataMachine& last = *unreliable_machines_.back();
+  if (!co_await may_destroy_data(last)) co_return;
+  for (DataMachine* machine : {&first, &last}) {
+    machine->crash_process(draw_crash_kind());
+    machine->wipe_disks();
+  }
+  co_await crash_machines({&first, &last});
+}
+
 Task<> FaultInjector::restart_data_server() {
   DataMachine& machine = draw_data_machine();
   machine.begin_shutdown();
@@ -355,6 +405,7 @@ Task<> FaultInjector::fail_disk_operations() {
 Task<> FaultInjector::flip_bits() {
   DataMachine& machine = draw_unreliable_machine();
   SimulatedDisk& disk = draw_disk(machine);
+  if (!co_await may_destroy_data(machine)) co_return;
   for (uint64_t count = random_.draw_integer(1, 5); count > 0; --count) {
     const auto name = disk.flip_random_bit();
     spdlog::info("flipped a bit in {} on {}", name.value_or("no file"), machine.get_name());
@@ -378,6 +429,7 @@ Task<> FaultInjector::restore_old_disk() {
 
 Task<> FaultInjector::replace_disk(DataMachine& machine, SimulatedDisk& disk,
                                    SimulatedDisk::Snapshot snapshot) {
+  if (!co_await may_destroy_data(machine)) co_return;
   machine.crash_process(draw_crash_kind());
   disk.restore_snapshot(snapshot);
   co_await sleep_for_fault_duration();
@@ -396,7 +448,8 @@ Task<> FaultInjector::swap_disk() {
   disk.get_options().error_probability = 1;
   co_await sleep_for(node_, 2500ms);
   co_await sleep_for_fault_duration();
-  if (!machine.get_disk_provider().is_open(index) && random_.draw_boolean(0.6)) {
+  if (co_await may_destroy_data(machine) && !machine.get_disk_provider().is_open(index) &&
+      random_.draw_boolean(0.6)) {
     spdlog::info("disk {} of {} is replaced", index, machine.get_name());
     cluster_.get_report().increment_counter("disks replaced without a restart");
     disk.restore_snapshot(snapshot);

@@ -1,6 +1,6 @@
 // Injects random faults and operator actions into a Cluster.
 //
-// Faults that destroy stored data hit fewer data servers than a stripe has mirrors. Any number
+// Faults that destroy stored data hit as many data servers as a whole stripe can lose. Any number
 // of machines may crash, lose power, pause or be cut off.
 #pragma once
 
@@ -46,6 +46,9 @@ class FaultInjector {
   template <typename T>
   T& draw_machine(const std::vector<std::unique_ptr<T>>& machines);
   DataMachine& draw_unreliable_machine();
+  // Shards that were written while others were retired survive only one loss. So all but the first
+  // unreliable machine lose data only while the reliable ones have enough shards of every stripe.
+  Task<bool> may_destroy_data(const DataMachine& machine);
   SimulatedDisk& draw_disk(DataMachine& machine);
   Task<> run_fault(Fault fault);
   Task<> sleep_for_fault_duration();
@@ -73,6 +76,8 @@ class FaultInjector {
   Task<> disconnect_metadata_server_from_store();
   Task<> stop_store();
   Task<> crash_data_server();
+  Task<> crash_two_data_servers();
+  Task<> wipe_two_disks();
   Task<> restart_data_server();
   Task<> pause_data_server();
   Task<> isolate_data_server();

@@ -23,6 +23,7 @@ struct RunKind {
   // Runs of equally spaced writes, which obtain stamp leases.
   bool has_regular_writes;
   size_t disk_count;  // Of each data server.
+  bool has_erasure_coding;
   // The disks are so small that writes wait for space grants or fail. They grow only once every
   // call has returned and every file has been read, and are full again when the files are removed.
   bool has_small_disks = false;
@@ -36,12 +37,19 @@ ClusterOptions draw_cluster_options(Simulator& simulator, RunKind kind, uint64_t
   metadata.mirror_count = random.draw_value({2, 2, 2, 3});
   metadata.stripe_unit = kind.has_large_files ? random.draw_value({64 * kKiB, kMiB})
                                               : random.draw_value({64, 256, 4096});
+  if (kind.has_erasure_coding) {
+    options.erasure_coding = random.draw_value<RedundancyScheme>(
+        {{2, 2}, {2, 2}, {3, 2}, {4, 2}, {4, 2}, {2, 3}, {8, 2}});
+  }
   metadata.repair_delay = random.draw_value<Duration>({500ms, 3s, 30s});
   metadata.move_delay = metadata.repair_delay / 10;  // Most drains of a run outlast it.
   metadata.journal.snapshot_entry_count = random.draw_value({10, 100, 20'000});
   options.metadata_server_count = random.draw_integer(1, 3);
   options.data_server_count =
-      metadata.mirror_count + random.draw_integer(kind.is_tolerable ? 2 : 0, 3);
+      options.get_scheme().get_replica_count() + random.draw_integer(kind.is_tolerable ? 2 : 0, 3);
+  if (options.get_scheme().get_max_replicas_per_domain() > 1 && !kind.is_tolerable) {
+    options.failure_domain_count = random.draw_value({0, 4});
+  }
   options.disk_count = kind.disk_count;
   options.data.disk_timeout = 5s;
   options.data.compaction_delay = random.draw_value<Duration>({50ms, 1s, 5s});
@@ -56,7 +64,7 @@ ClusterOptions draw_cluster_options(Simulator& simulator, RunKind kind, uint64_t
   return options;
 }
 
-WorkloadOptions draw_workload_options(Random& random, RunKind kind) {
+WorkloadOptions draw_workload_options(Random& random, RunKind kind, const ClusterOptions& cluster) {
   using enum FileOperation;
   WorkloadOptions options{.operations = {kWrite, kWrite, kWrite, kRead, kRead, kSync}};
   for (FileOperation operation : {kSequentialReads, kFlush, kAppend, kTruncate, kAcquireLayout,
@@ -69,6 +77,11 @@ WorkloadOptions draw_workload_options(Random& random, RunKind kind) {
   }
   options.path_count = random.draw_integer(1, 3);
   options.max_offset = kind.has_large_files ? 2 * kMiB : random.draw_value({200, 2000, 20'000});
+  options.erasure_coding = cluster.erasure_coding;
+  // Only a batch of several blocks reaches all data shards.
+  if (kind.has_erasure_coding && !kind.has_large_files) {
+    options.max_offset *= random.draw_value({1, 10});
+  }
   options.max_length = options.max_offset / random.draw_value({2, 8});
   options.think_time.max =
       kind.has_large_files ? 3s : random.draw_value<Duration>({150ms, 400ms, 1500ms});
@@ -109,14 +122,14 @@ uint64_t get_full_capacity(SimulatedDisk& disk) {
 
 class RandomRun {
  public:
-  explicit RandomRun(uint64_t seed)
+  RandomRun(uint64_t seed, bool has_erasure_coding)
       : simulator_(seed),
         random_(simulator_.get_random()),
         kind_{random_.draw_boolean(0.3), random_.draw_boolean(0.03), seed % 4 == 1,
-              seed % 7 < 2 ? 2 + seed % 7 : 1},
+              seed % 7 < 2 ? 2 + seed % 7 : 1, has_erasure_coding},
         cluster_(simulator_, draw_cluster_options(simulator_, kind_, seed)),
         workload_(simulator_, recorder_, cluster_.get_report(),
-                  draw_workload_options(random_, kind_)) {
+                  draw_workload_options(random_, kind_, cluster_.get_options())) {
     kind_.has_small_disks = !kind_.is_tolerable && seed % 5 == 2;
     const bool are_clients_mounts = seed % 3 == 0;
     cluster_.get_session_options().waits_through_outages = are_clients_mounts;
@@ -137,8 +150,8 @@ class RandomRun {
 
   RunResult run_phases() {
     const ClusterOptions& options = cluster_.get_options();
-    spdlog::info("tolerable={} lease={}s mirror_count={} operation_timeout={}s", kind_.is_tolerable,
-                 convert_to_seconds(options.metadata.lease), options.metadata.mirror_count,
+    spdlog::info("tolerable={} lease={}s {} operation_timeout={}s", kind_.is_tolerable,
+                 convert_to_seconds(options.metadata.lease), describe_scheme(options.get_scheme()),
                  convert_to_seconds(options.session.operation_timeout));
     Report& report = cluster_.get_report();
     const std::array<std::pair<const char*, Status (RandomRun::*)()>, 6> phases{{
@@ -237,7 +250,7 @@ class RandomRun {
     // Long enough for the data servers to unload idle replicas.
     if (random_.draw_boolean(0.05)) simulator_.run_for(70s);
     RETURN_IF_ERROR(scrub_replicas(cluster_));
-    if (has_spare_server() && random_.draw_boolean(0.3)) {
+    if (has_spare_servers(1) && random_.draw_boolean(0.3)) {
       RETURN_IF_ERROR(drain_server(cluster_, *random_.draw_element(cluster_.get_data_machines())));
     }
     if (random_.draw_boolean(0.3)) RETURN_IF_ERROR(replace_all_disks(cluster_));
@@ -271,14 +284,23 @@ class RandomRun {
     DataMachine& machine = *random_.draw_element(cluster_.get_data_machines());
     machine.crash_process();
     if (random_.draw_boolean()) machine.wipe_disks();
+    uint32_t lost_count = 1;
+    for (; kind_.has_erasure_coding &&
+           lost_count < cluster_.get_options().get_scheme().parity_shard_count;
+         ++lost_count) {
+      DataMachine& other = *random_.draw_element(cluster_.get_data_machines());
+      other.crash_process();
+      other.wipe_disks();
+    }
     const RecordedSession session{recorder_, *get_first_client().get_session()};
     for (const auto& [path, history] : recorder_.get_histories()) {
       RETURN_IF_ERROR(simulator_.run_task(read_whole_file(session, path)));
     }
-    return has_spare_server() && random_.draw_boolean(0.3) ? check_all_replicas() : Status();
+    return has_spare_servers(lost_count) && random_.draw_boolean(0.3) ? check_all_replicas()
+                                                                      : Status();
   }
 
-  // One data server is still down, so it misses these deletions.
+  // The lost data servers are still down, so they miss these deletions.
   Status remove_files() {
     if (kind_.has_small_disks) resize_disks(&get_full_capacity);
     for (const auto& [path, history] : recorder_.get_histories()) {
@@ -298,8 +320,9 @@ class RandomRun {
     return wait_until_empty(cluster_);
   }
 
-  [[nodiscard]] bool has_spare_server() const {
-    return cluster_.get_options().data_server_count > cluster_.get_options().metadata.mirror_count;
+  [[nodiscard]] bool has_spare_servers(size_t count) const {
+    const ClusterOptions& options = cluster_.get_options();
+    return options.data_server_count >= options.get_scheme().get_replica_count() + count;
   }
   ClientMachine& get_first_client() { return *cluster_.get_client_machines().front(); }
 
@@ -314,8 +337,8 @@ class RandomRun {
 
 }  // namespace
 
-RunResult run_seed(uint64_t seed) {
-  return RandomRun(seed).run_phases();
+RunResult run_seed(uint64_t seed, bool has_erasure_coding) {
+  return RandomRun(seed, has_erasure_coding).run_phases();
 }
 
 }  // namespace leasefs::simulation

@@ -15,6 +15,6 @@ struct RunResult {
 };
 
 // Checks safety while faults occur; then progress, redundancy and the reclamation of space.
-RunResult run_seed(uint64_t seed);
+RunResult run_seed(uint64_t seed, bool has_erasure_coding = false);
 
 }  // namespace leasefs::simulation

@@ -75,12 +75,16 @@ Task<Status> read_replicas(Cluster& cluster, ClientMachine& client, std::string 
   for (const auto& server : status.data_servers()) addresses[server.server_id()] = server.address();
 
   for (uint32_t stripe = 0; stripe < placement.stripes.size(); ++stripe) {
-    const auto read = make_stripe_read(placement.get_striping(), stripe, layout.view());
+    auto read = make_stripe_read(placement.get_striping(), stripe, layout.view());
     if (read.min_version() == 0) continue;
     std::set<ServerId> server_ids;
     for (const ReplicaPlacement& replica : placement.stripes[stripe].replicas) {
       if (replica.state != pb::REPLICA_IN_SYNC) continue;
       server_ids.insert(replica.server_id);
+      // A parity shard sends bytes only in place of a data shard.
+      const uint32_t data_count = placement.scheme.data_shard_count;
+      read.set_shard_index(replica.shard_index);
+      read.set_missing_shard_mask(replica.shard_index >= data_count ? 1 : 0);
       CO_RETURN_IF_ERROR(co_await read_replica(client, *file, addresses[replica.server_id], read));
     }
     if (server_ids.size() < layout.mirror_count()) {

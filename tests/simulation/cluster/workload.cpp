@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/system_attributes.h"
 #include "simulation/cluster/directory_model.h"
 
 namespace leasefs::simulation {
@@ -61,7 +62,20 @@ Workload::Workload(Simulator& simulator, Recorder& recorder, Report& report,
   }
 }
 
+Task<> Workload::set_erasure_coding(Node& node, client::Session& session) {
+  while (options_.erasure_coding && !has_set_erasure_coding_) {
+    pb::SetExtendedAttribute::Request request;
+    *request.mutable_location() = client::make_location("/");
+    request.set_name(kStripingAttribute);
+    request.set_value("erasure_coding=" + format_erasure_coding(*options_.erasure_coding));
+    const auto reply = co_await session.call(request);
+    has_set_erasure_coding_ |= reply.has_value();
+    if (!reply) co_await sleep_for(node, 100ms);
+  }
+}
+
 Task<> Workload::run_application(ClientMachine& machine) {
+  co_await set_erasure_coding(machine.get_node(), *machine.get_session());
   const RecordedSession session{recorder_, *machine.get_session()};
   for (uint64_t count = random_.draw_integer(1, 2); count > 0; --count) {
     machine.spawn_task(run_file_calls(machine.get_node(), session));
@@ -106,6 +120,12 @@ Task<Status> Workload::accept_losses(Cluster& cluster) {
     CO_RETURN_IF_ERROR(co_await cluster.call_as_operator<pb::AcceptLoss>(request));
   }
   co_return {};
+}
+
+std::vector<std::string> Workload::list_paths() const {
+  std::vector<std::string> paths;
+  for (const auto& [path, history] : recorder_.get_histories()) paths.push_back(path);
+  return paths;
 }
 
 std::string Workload::draw_path() {

@@ -25,6 +25,7 @@ enum class FileOperation {
 
 struct WorkloadOptions {
   size_t path_count = 2;
+  std::optional<RedundancyScheme> erasure_coding;
   uint64_t max_offset = 2048;
   uint64_t max_length = 512;
   DurationRange think_time{0s, 200ms};
@@ -47,11 +48,14 @@ class Workload {
   // Reads parts of each file, which may be incomplete, and then clears its mark.
   Task<Status> accept_losses(Cluster& cluster);
 
+  [[nodiscard]] std::vector<std::string> list_paths() const;
   std::string draw_path();
   ByteRange draw_range();
 
  private:
   [[nodiscard]] bool has_operation(FileOperation operation) const;
+  // On the root directory, so that it applies to every file.
+  Task<> set_erasure_coding(Node& node, client::Session& session);
   Task<> run_file_calls(Node& node, RecordedSession session);
   Task<Status> use_handle(Node& node, RecordedSession session);
   Task<Status> run_operation(Node& node, RecordedFile& file, FileOperation operation);
@@ -68,6 +72,7 @@ class Workload {
   WorkloadOptions options_;
   RegularWrites regular_writes_{random_, options_.max_offset};
   bool is_stopping_ = false;
+  bool has_set_erasure_coding_ = false;
 };
 
 // Returns a request that opens `path` for reading, and creates it if it is missing.
