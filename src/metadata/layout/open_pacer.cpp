@@ -9,7 +9,8 @@ namespace {
 constexpr SizeLimit kRunningOpenCount{"running_opens", 256};
 // Files with fewer writers and running OPENs than this fraction of the limit never wait.
 constexpr size_t kRunningOpensPerSharedFileWriter = 4;
-// An OPEN this soon after the client's previous one continues its series.
+// An OPEN this soon after the client's previous one continues its series. So does any OPEN while
+// others are waiting: on an overloaded network, a client would otherwise wait once for each file.
 constexpr Duration kSeriesGap = 2s;
 // Neither blocked OPENs nor an endless series of them can stop the queue.
 constexpr Duration kMaxAdmissionInterval = 2ms;
@@ -38,11 +39,7 @@ void OpenPacer::Admission::extend_until_durable() {
 
 bool OpenPacer::must_wait(ClientId client_id, const File& file) const {
   const size_t limit = term_.runtime.get_size_limit(kRunningOpenCount);
-  if (running_count_ < limit) return false;
-  const auto start = start_times_.find(client_id);
-  if (start != start_times_.end() && term_.runtime.get_time() - start->second < kSeriesGap) {
-    return false;
-  }
+  if (running_count_ < limit || start_times_.contains(client_id)) return false;
   const auto running = running_counts_.find(file.id);
   return file.writer_ids.size() + (running != running_counts_.end() ? running->second : 0) >=
          limit / kRunningOpensPerSharedFileWriter;
@@ -60,7 +57,7 @@ void OpenPacer::start_open(ClientId client_id, FileId file_id) {
   ++running_counts_[file_id];
   const LocalTime now = term_.runtime.get_time();
   start_times_[client_id] = now;
-  if (now < next_pruning_time_) return;
+  if (now < next_pruning_time_ || waiting_count_ > 0) return;
   next_pruning_time_ = now + kSeriesGap;
   std::erase_if(start_times_, [&](const auto& entry) { return now - entry.second >= kSeriesGap; });
 }
