@@ -252,6 +252,12 @@ int64_t leasefs_preadv(leasefs_file* file, const leasefs_read_piece* pieces, siz
   if (total_size < 0) return total_size;
   const auto reservation = reserve_memory(file, total_size, piece_count);
   if (!reservation) return report_lack_of_memory();
+  if (piece_count == 1) {
+    if (const auto buffers = file->file->try_read(pieces->offset, pieces->size)) {
+      copy_buffers(*buffers, static_cast<char*>(pieces->data));
+      return total_size;
+    }
+  }
   absl::InlinedVector<client::ReadPiece, 1> converted;
   converted.reserve(piece_count);
   for (const leasefs_read_piece& piece : std::span(pieces, piece_count)) {

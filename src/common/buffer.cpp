@@ -24,11 +24,14 @@ size_t get_total_size(const BufferList& buffers) {
   return size;
 }
 
-Buffer concatenate_buffers(const BufferList& buffers) {
-  Buffer result = Buffer::allocate(get_total_size(buffers));
-  char* destination = result.data();
+void copy_buffers(const BufferList& buffers, char* destination) {
   for (const Buffer& buffer : buffers)
     destination = std::copy_n(buffer.data(), buffer.size(), destination);
+}
+
+Buffer concatenate_buffers(const BufferList& buffers) {
+  Buffer result = Buffer::allocate(get_total_size(buffers));
+  copy_buffers(buffers, result.data());
   return result;
 }
 

@@ -52,6 +52,7 @@ class Buffer {
 using BufferList = absl::InlinedVector<Buffer, 2>;
 
 size_t get_total_size(const BufferList& buffers);
+void copy_buffers(const BufferList& buffers, char* destination);
 // Copies `buffers` into one new aligned buffer.
 Buffer concatenate_buffers(const BufferList& buffers);
 // Like concatenate_buffers(), but returns a single buffer without a copy.

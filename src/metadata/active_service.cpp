@@ -212,7 +212,7 @@ void ActiveService::add_handlers() {
   add_handler<pb::Renew>(kEssential, leases_, &LeaseService::renew_lease);
   add_handler<pb::Disconnect>(kEssential, leases_, &LeaseService::disconnect_client);
   add_handler<pb::Open>(kNewWork, layouts_, &LayoutService::open_file);
-  add_handler<pb::LayoutGet>(kNewWork, layouts_, &LayoutService::get_layout);
+  add_handler<pb::LayoutGet>(kDurableRead, layouts_, &LayoutService::get_layout);
   add_handler<pb::LayoutReturn>(kEssential, layouts_, &LayoutService::return_layout);
   add_handler<pb::LayoutError>(kEssential, layouts_, &LayoutService::report_error);
   add_handler<pb::LayoutCommit>(kEssential, commits_, &CommitService::commit_layout);

@@ -18,8 +18,7 @@ std::optional<ReadPiece> select_cached_part(const Layout& layout, ReadPiece piec
   const uint64_t capacity = layout.get_lease()->get_data_cache().get_capacity();
   if (capacity == 0 || piece.offset >= view.get_size() || view.has_observed_later_version() ||
       view.is_incomplete() ||
-      (view.get_size() > capacity / kCapacityToFileSizeRatio &&
-       piece.destination.size() > kMaxShortReadSize)) {
+      (!is_cached_whole(layout) && piece.destination.size() > kMaxShortReadSize)) {
     return std::nullopt;
   }
   const uint64_t length = std::min(piece.destination.size(), view.get_size() - piece.offset);
@@ -27,6 +26,11 @@ std::optional<ReadPiece> select_cached_part(const Layout& layout, ReadPiece piec
 }
 
 }  // namespace
+
+bool is_cached_whole(const Layout& layout) {
+  return layout.get_view().get_size() <=
+         layout.get_lease()->get_data_cache().get_capacity() / kCapacityToFileSizeRatio;
+}
 
 std::optional<uint64_t> read_from_data_cache(const Layout& layout, ReadPiece piece) {
   const std::optional<ReadPiece> part = select_cached_part(layout, piece);

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <optional>
 #include <utility>
 
@@ -23,6 +24,11 @@ class FileView {
   // Changes whenever data that was read earlier may have become outdated for this Session.
   [[nodiscard]] uint64_t get_generation() const { return generation_; }
 
+  // Ends the authorizations of the file's ReadStreams. A new generation does so too.
+  void revoke_stream_reads() { ++revocation_count_; }
+  // Thread-safe.
+  [[nodiscard]] uint64_t get_revocation_count() const { return revocation_count_; }
+
   // Takes the contents of `view` if it is newer.
   void merge_view(pb::FileView& view) {
     if (generation_ > 0 && view.change_count() <= view_.change_count()) return;
@@ -30,12 +36,13 @@ class FileView {
     absl::erase_if(observed_versions_, [&](const auto& entry) {
       return entry.second <= get_view_version(entry.first);
     });
-    ++generation_;
+    advance_generation();
   }
 
   // Records a commit, of writes up to `end_offset`, whose reply had no view because the layout is
   // closed or revoked. This view lacks that commit until a later request fetches a new one.
   void add_unseen_commit(uint64_t end_offset) {
+    revoke_stream_reads();
     unseen_close_number_ = ++close_count_;
     unseen_end_ = std::max(unseen_end_, end_offset);
   }
@@ -62,7 +69,7 @@ class FileView {
   void observe_version(uint32_t stripe, uint64_t version) {
     if (version <= get_min_version(stripe)) return;
     observed_versions_[stripe] = version;
-    ++generation_;
+    advance_generation();
   }
 
   // True once a READ of the file was scattered in a data server's log. Unknown until a READ that is
@@ -73,6 +80,10 @@ class FileView {
   }
 
  private:
+  void advance_generation() {
+    ++generation_;
+    revoke_stream_reads();
+  }
   [[nodiscard]] uint64_t get_view_version(uint32_t stripe) const {
     const bool is_listed = std::cmp_less(stripe, view_.stripe_versions_size());
     return is_listed ? view_.stripe_versions(static_cast<int>(stripe)) : 0;
@@ -83,6 +94,7 @@ class FileView {
   // By stripe, the versions from READ replies that are above those in `view_`.
   absl::flat_hash_map<uint32_t, uint64_t> observed_versions_;
   uint64_t generation_ = 0;
+  std::atomic<uint64_t> revocation_count_ = 0;
   uint64_t unseen_close_number_ = 0;
   uint64_t unseen_end_ = 0;
   std::optional<bool> is_scattered_;

@@ -10,6 +10,8 @@ namespace {
 
 constexpr uint64_t kMinReadBudget = 4 * kMiB;
 constexpr uint64_t kMaxReadBudget = 32 * kMiB;
+// The reads of a longer regular run in a large file are unlikely to be repeated.
+constexpr uint64_t kMaxCachedRunBytes = 64 * kKiB;
 
 Task<Status> store_result(Task<Result<uint64_t>> read, std::optional<Result<uint64_t>>& result) {
   result = co_await read;
@@ -49,13 +51,11 @@ Task<> SharedFile::commit_writes(ByteRange range) const {
 MemoryBudgets::MemoryBudgets(Runtime& runtime, uint64_t write_buffer_bytes, SendWindow& send_window)
     : write_buffer(runtime, write_buffer_bytes, send_window),
       read_window(runtime, std::clamp(write_buffer_bytes / 2, kMinReadBudget, kMaxReadBudget)),
-      read_ahead(runtime, std::min(write_buffer_bytes / 2, kMaxReadBudget)),
+      read_ahead(runtime, write_buffer_bytes / 2),
       own_writes(std::min(write_buffer_bytes / 4, kMaxReadBudget)) {}
 
 Handle::Cursor::Cursor(std::shared_ptr<Handle> owner)
-    : handle(std::move(owner)),
-      stream(handle->writer_.get_streams()),
-      read_ahead(handle->layout_, handle->budgets_.read_window, handle->budgets_.read_ahead) {}
+    : handle(std::move(owner)), stream(handle->writer_.get_streams()) {}
 
 Handle::Handle(Parameters parameters, FileId file_id, LayoutId layout_id)
     : file_(std::move(parameters.file)),
@@ -69,6 +69,7 @@ Handle::Handle(Parameters parameters, FileId file_id, LayoutId layout_id)
       writer_(layout_, budgets_.write_buffer, parameters.options, [this] { retire_if_finished(); }),
       own_writes_(layout_, writer_, budgets_.own_writes) {
   file_->handles.push_back(this);
+  if (is_writable_) file_->view.revoke_stream_reads();
   layout_.set_change_callback([this] { handle_layout_change(); });
   layout_.set_idle_predicate([this] { return writer_.get_uncommitted_range().is_empty(); });
 }
@@ -79,7 +80,10 @@ Handle::~Handle() {
 }
 
 void Handle::handle_layout_change() {
-  if (!layout_.get_status()) size_pinner_.record_layout_end();
+  if (!layout_.get_status()) {
+    file_->view.revoke_stream_reads();
+    size_pinner_.record_layout_end();
+  }
   writer_.handle_layout_change();
   retire_if_finished();
 }
@@ -93,10 +97,10 @@ void Handle::retire() {
   if (std::erase(file_->handles, this) > 0) on_retired_(*this);
 }
 
-Task<Result<uint64_t>> Handle::read(Cursor& cursor, std::span<const ReadPiece> pieces,
-                                    ByteRange range) {
+Task<Result<uint64_t>> Handle::read(Cursor& cursor, DescriptorReads& reads,
+                                    std::span<const ReadPiece> pieces, ByteRange range) {
   if (own_writes_.is_file_private() && !pieces.front().must_be_committed) {
-    CO_ASSIGN_OR_RETURN(const auto byte_count, co_await read_without_commit(cursor, pieces));
+    CO_ASSIGN_OR_RETURN(const auto byte_count, co_await read_without_commit(cursor, reads, pieces));
     if (byte_count) co_return *byte_count;
   }
   // Writes beyond the range decide whether its tail is a hole or the end of the file.
@@ -105,22 +109,45 @@ Task<Result<uint64_t>> Handle::read(Cursor& cursor, std::span<const ReadPiece> p
   if (file_->has_uncommitted_writes(dependency)) co_await file_->commit_writes(dependency);
   CO_RETURN_IF_ERROR(layout_.get_status());
   if (file_->view.get_unseen_end() > 0) CO_RETURN_IF_ERROR(co_await layout_.refresh());
-  if (is_writable_) {
-    if (!co_await confirm_any_view_lease()) {
-      CO_RETURN_IF_ERROR(co_await layout_.synchronize_view(range));
+  if (!is_writable_) co_return co_await read_current_view(reads, pieces);
+  if (!co_await confirm_any_view_lease())
+    CO_RETURN_IF_ERROR(co_await layout_.synchronize_view(range));
+  co_return co_await read_committed(reads, pieces);
+}
+
+// Reads first, because a READ's reply can confirm the view lease in place of a probe.
+Task<Result<uint64_t>> Handle::read_current_view(DescriptorReads& reads,
+                                                 std::span<const ReadPiece> pieces) {
+  const uint64_t change_count = file_->view.get_change_count();
+  const auto is_view_unchanged = [&] { return file_->view.get_change_count() == change_count; };
+  Lease& lease = *layout_.get_lease();
+  std::optional<Result<uint64_t>> result;
+  if (use_any_view_lease()) {
+    const uint64_t read_number = lease.get_next_read_number();
+    result = co_await read_committed(reads, pieces);
+    if (layout_.get_runtime().is_clock_trusted() ||
+        co_await lease.confirm_validity([&] { return is_view_unchanged() && use_any_view_lease(); },
+                                        read_number)) {
+      co_return std::move(*result);
     }
-  } else if (!co_await confirm_any_view_lease()) {
-    // The view is fetched beside the read, unless it is likely to have changed.
-    const uint64_t change_count = file_->view.get_change_count();
-    std::optional<Result<uint64_t>> result;
-    std::vector<Task<Status>> tasks;
-    tasks.push_back(layout_.refresh());
-    if (!was_view_outdated_) tasks.push_back(store_result(read_committed(cursor, pieces), result));
-    CO_RETURN_IF_ERROR(co_await wait_for_all(layout_.get_runtime(), std::move(tasks)));
-    was_view_outdated_ = file_->view.get_change_count() != change_count;
-    if (result && !was_view_outdated_) co_return std::move(*result);
   }
-  co_return co_await read_committed(cursor, pieces);
+  // The view is fetched beside the read, unless it is likely to have changed.
+  std::vector<Task<Status>> tasks;
+  tasks.push_back(layout_.refresh());
+  if (!result && !was_view_outdated_)
+    tasks.push_back(store_result(read_committed(reads, pieces), result));
+  CO_RETURN_IF_ERROR(co_await wait_for_all(layout_.get_runtime(), std::move(tasks)));
+  was_view_outdated_ = !is_view_unchanged();
+  if (result && !was_view_outdated_) co_return std::move(*result);
+  co_return co_await read_committed(reads, pieces);
+}
+
+void Handle::authorize_stream(DescriptorReads& reads) {
+  if (layout_.get_runtime().is_clock_trusted() && layout_.get_status() &&
+      file_->view.get_unseen_end() == 0 && !is_cached_whole(layout_) &&
+      std::ranges::none_of(file_->handles, &Handle::is_writable)) {
+    read_ahead_.authorize_stream(reads, layout_.get_view_check_time());
+  }
 }
 
 Task<bool> Handle::confirm_any_view_lease() {
@@ -145,15 +172,17 @@ bool Handle::use_any_view_lease() {
 }
 
 // Reads at the current view or a later one.
-Task<Result<uint64_t>> Handle::read_committed(Cursor& cursor, std::span<const ReadPiece> pieces) {
+Task<Result<uint64_t>> Handle::read_committed(DescriptorReads& reads,
+                                              std::span<const ReadPiece> pieces) {
   const bool uses_read_ahead =
       pieces.size() == 1 && pieces.front().destination.size() <= ReadAhead::kMaxReadSize;
   const auto read_once = [&] {
-    return uses_read_ahead ? cursor.read_ahead.read(pieces.front())
+    return uses_read_ahead ? read_ahead_.read(reads, pieces.front())
                            : read_pieces(layout_, budgets_.read_window, pieces);
   };
   // A writer's commits would soon outdate the cached bytes.
-  if (is_writable_ || pieces.size() > 1) {
+  if (is_writable_ || pieces.size() > 1 ||
+      (reads.stream.get_run_bytes() > kMaxCachedRunBytes && !is_cached_whole(layout_))) {
     co_return co_await read_atomically(layout_, pieces, read_once);
   }
   const ReadPiece& piece = pieces.front();
@@ -168,7 +197,7 @@ Task<Result<uint64_t>> Handle::read_committed(Cursor& cursor, std::span<const Re
 // For the only writer. Returns nothing if the read needs a commit after all, as it does for another
 // descriptor's writes, which may yet be lost.
 Task<Result<std::optional<uint64_t>>> Handle::read_without_commit(
-    Cursor& cursor, std::span<const ReadPiece> pieces) {
+    Cursor& cursor, DescriptorReads& reads, std::span<const ReadPiece> pieces) {
   // The view lease rules out an eviction, after which others may have written.
   CO_RETURN_IF_ERROR(co_await layout_.confirm_view());
   const auto can_serve = [&] {
@@ -183,7 +212,7 @@ Task<Result<std::optional<uint64_t>>> Handle::read_without_commit(
   if (!layout_.use_view_lease() || !can_serve()) co_return std::nullopt;
   if (!own_writes_.covers_committed_part(pieces)) {
     const uint64_t generation = file_->view.get_generation();
-    CO_RETURN_IF_ERROR(co_await read_committed(cursor, pieces));
+    CO_RETURN_IF_ERROR(co_await read_committed(reads, pieces));
     if (file_->view.get_generation() != generation || !can_serve()) co_return std::nullopt;
   }
   co_return own_writes_.complete_read(pieces);

@@ -38,7 +38,7 @@ struct MemoryBudgets {
 
   WriteBuffer write_buffer;
   Semaphore read_window;
-  Semaphore read_ahead;
+  PrefetchBudget read_ahead;
   ExtentCache own_writes;
 };
 
@@ -51,7 +51,6 @@ class Handle : public std::enable_shared_from_this<Handle> {
 
     const std::shared_ptr<Handle> handle;
     WriteStream stream;
-    ReadAhead read_ahead;
   };
 
   struct Parameters {
@@ -75,6 +74,7 @@ class Handle : public std::enable_shared_from_this<Handle> {
   Writer& get_writer() { return writer_; }
   SizePinner& get_size_pinner() { return size_pinner_; }
   [[nodiscard]] const std::shared_ptr<SharedFile>& get_file() const { return file_; }
+  [[nodiscard]] MemoryBudgets& get_budgets() const { return budgets_; }
   [[nodiscard]] bool is_writable() const { return is_writable_; }
   // As the metadata server's Layout::is_append: the end of such a layout sets no loss state.
   [[nodiscard]] bool is_append() const { return is_append_; }
@@ -85,7 +85,10 @@ class Handle : public std::enable_shared_from_this<Handle> {
   [[nodiscard]] LocalTime get_open_time() const { return open_time_; }
 
   // `range` is the hull of `pieces`, and is not empty.
-  Task<Result<uint64_t>> read(Cursor& cursor, std::span<const ReadPiece> pieces, ByteRange range);
+  Task<Result<uint64_t>> read(Cursor& cursor, DescriptorReads& reads,
+                              std::span<const ReadPiece> pieces, ByteRange range);
+  // Lets `reads` answer from its prefetched bytes, for as long as read() would do no more.
+  void authorize_stream(DescriptorReads& reads);
   // As the Writer's functions, and keeps copies for later reads.
   Task<Status> write(Cursor& cursor, std::span<const WritePiece> pieces, ByteRange range,
                      LocalTime* return_time);
@@ -105,8 +108,10 @@ class Handle : public std::enable_shared_from_this<Handle> {
  private:
   bool use_any_view_lease();
   Task<bool> confirm_any_view_lease();
-  Task<Result<uint64_t>> read_committed(Cursor& cursor, std::span<const ReadPiece> pieces);
-  Task<Result<std::optional<uint64_t>>> read_without_commit(Cursor& cursor,
+  Task<Result<uint64_t>> read_current_view(DescriptorReads& reads,
+                                           std::span<const ReadPiece> pieces);
+  Task<Result<uint64_t>> read_committed(DescriptorReads& reads, std::span<const ReadPiece> pieces);
+  Task<Result<std::optional<uint64_t>>> read_without_commit(Cursor& cursor, DescriptorReads& reads,
                                                             std::span<const ReadPiece> pieces);
   Task<Status> write_and_keep_copy(Cursor& cursor, std::span<const WritePiece> pieces,
                                    ByteRange range, LocalTime* return_time);
@@ -130,6 +135,7 @@ class Handle : public std::enable_shared_from_this<Handle> {
   Layout layout_;
   Writer writer_;
   OwnWrites own_writes_;
+  ReadAhead read_ahead_{layout_, budgets_.read_window, budgets_.read_ahead};
   HoleFinder hole_finder_{layout_};
   SizePinner size_pinner_{layout_, [this] { return file_->get_size(); }};
   TaskScope recall_scope_;

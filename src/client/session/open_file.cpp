@@ -44,6 +44,7 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
         file_(cursor_->handle->get_file()),
         lock_loss_count_(file_->lock_loss_count),
         write_loss_count_(file_->seen_write_loss_count),
+        reads_(cursor_->handle->get_budgets().read_ahead),
         use_(std::move(opened.use)) {
     request_.clear_location();
     request_.mutable_location()->set_base_id(attributes_.file_id());
@@ -143,14 +144,21 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_READ));
     const ByteRange range = get_hull(pieces);
     if (range.is_empty()) co_return 0;
-    if (LossReporter& reporter = session_.get_loss_reporter(); reporter.has_pending_reports()) {
-      CO_RETURN_IF_ERROR(co_await reporter.wait_until_reported());
-    }
+    LossReporter& reporter = session_.get_loss_reporter();
+    if (reporter.has_pending_reports()) CO_RETURN_IF_ERROR(co_await reporter.wait_until_reported());
+    record_stream_reads();
     ActivityRecorder::Timer timer = start_timer(pb::CALL_READ);
     auto byte_count = co_await run_on_handle<Result<uint64_t>>(
-        [&](Handle& handle, Cursor& cursor) { return handle.read(cursor, pieces, range); });
+        [&](Handle& handle, Cursor& cursor) { return handle.read(cursor, reads_, pieces, range); });
     timer.add_bytes(byte_count.value_or(0));
+    if (byte_count && !is_closed_ && !has_lost_locks() && !reporter.has_pending_reports()) {
+      cursor_->handle->authorize_stream(reads_);
+    }
     co_return byte_count;
+  }
+
+  std::optional<BufferList> try_read(uint64_t offset, size_t length) override {
+    return reads_.stream.try_read({offset, offset + length}, session_.get_runtime().get_time());
   }
 
   Task<Result<std::optional<uint64_t>>> seek(uint64_t offset, SeekTarget target) override {
@@ -235,6 +243,8 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
   Task<Status> close() override {
     CO_RETURN_IF_ERROR(check_open());
     is_closed_ = true;
+    reads_.end_prefetching();
+    record_stream_reads();
     if (!request_.write()) {
       shared_->remove_descriptor(*this);
       session_.close_read_only({std::move(use_), attributes_}, request_);
@@ -373,6 +383,12 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
                      includes_writes ? get_uncommitted_end() : 0});
   }
 
+  void record_stream_reads() {
+    const auto [call_count, byte_count] = reads_.stream.take_call_totals();
+    if (call_count == 0) return;
+    session_.get_activity().record_calls(label_, pb::CALL_READ, call_count, byte_count, 0s);
+  }
+
   ActivityRecorder::Timer start_timer(pb::CallKind kind) {
     return {session_.get_activity(), label_, kind};
   }
@@ -491,6 +507,7 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
   uint64_t lock_loss_count_;            // Of file_, at open.
   uint64_t write_loss_count_;           // Of file_, at the last take_write_loss().
   bool is_closed_ = false;
+  DescriptorReads reads_;
   SharedHandle::Use use_;  // Empty once closed.
 };
 

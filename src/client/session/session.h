@@ -109,6 +109,9 @@ class File {
   // Fills the part of each piece that lies below the file size. Returns the total of those parts.
   // In an incomplete file it fails at a lost byte, or stops there; see count_readable_bytes().
   virtual Task<Result<uint64_t>> read(std::span<const ReadPiece> pieces) = 0;
+  // As read(), for a range that is prefetched whole and needs no further check. Otherwise returns
+  // nothing. Any thread may call it without the Runtime's mutex.
+  virtual std::optional<BufferList> try_read(uint64_t offset, size_t length) = 0;
   // As lseek(): returns the first offset of `target` from `offset`, or nullopt for ENXIO. It sees
   // the writes that read() sees. Holes are whole blocks, and the end of the file counts as one.
   virtual Task<Result<std::optional<uint64_t>>> seek(uint64_t offset, SeekTarget target) = 0;

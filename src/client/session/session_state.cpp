@@ -265,7 +265,10 @@ Task<Result<rpc::Response<pb::RevokeView>>> SessionState::serve_view_revocation(
   if (const auto file = find_file(call.request.file_id())) {
     for (Handle* handle : file->handles) handles.push_back(handle->shared_from_this());
   }
-  for (const auto& handle : handles) co_await handle->get_layout().return_view_lease();
+  for (const auto& handle : handles) {
+    handle->get_file()->view.revoke_stream_reads();
+    co_await handle->get_layout().return_view_lease();
+  }
   co_return pb::RevokeView::Reply();
 }
 

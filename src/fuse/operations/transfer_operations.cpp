@@ -37,25 +37,41 @@ Status refresh_stale_view(const Request& request, FuseHandle& handle) {
   return {};
 }
 
+void reply_buffers(const Request& request, BufferList buffers) {
+  // With small stripe units, a read may have more parts than writev() accepts.
+  if (buffers.size() >= IOV_MAX) buffers = {concatenate_buffers(buffers)};
+  absl::InlinedVector<iovec, 2> vectors;
+  for (const Buffer& buffer : buffers) vectors.push_back({buffer.data(), buffer.size()});
+  fuse_reply_iov(request.get_raw(), vectors.data(), static_cast<int>(vectors.size()));
+}
+
 Status serve_read(const Request& request, size_t size, off_t offset, fuse_file_info* info) {
   FuseHandle& handle = get_handle(info);
   if (size >= kMinParallelTransferSize) announce_blocking();
   RETURN_IF_ERROR(refresh_stale_view(request, handle));
-  const Buffer buffer = Buffer::allocate(size);
-  const client::ReadPiece piece{
-      static_cast<uint64_t>(offset), {buffer.data(), size}, /*may_stop_at_lost_byte=*/true};
   const bool fills_page_cache = info->lock_owner == 0;  // Direct reads name their caller.
-  const Result<uint64_t> byte_count =
-      fills_page_cache ? read_pages(request, handle, piece.offset, piece.destination)
-                       : request.run_task(handle.file->read({&piece, 1}));
-  if (!fills_page_cache) RETURN_IF_ERROR(check_direct_read(request, handle, size, byte_count));
-  if (!byte_count) return tl::unexpected(byte_count.error());
+  // An incomplete file has no prefetched bytes, so they need no check_direct_read().
+  std::optional<BufferList> buffers =
+      fills_page_cache ? std::nullopt : handle.file->try_read(offset, size);
+  if (!buffers) {
+    Buffer buffer = Buffer::allocate(size);
+    const client::ReadPiece piece{
+        static_cast<uint64_t>(offset), {buffer.data(), size}, /*may_stop_at_lost_byte=*/true};
+    const Result<uint64_t> byte_count =
+        fills_page_cache ? read_pages(request, handle, piece.offset, piece.destination)
+                         : request.run_task(handle.file->read({&piece, 1}));
+    if (!fills_page_cache) RETURN_IF_ERROR(check_direct_read(request, handle, size, byte_count));
+    if (!byte_count) return tl::unexpected(byte_count.error());
+    buffer.resize(*byte_count);
+    buffers = {std::move(buffer)};
+  }
   // The program may go on to store into the bytes that it has read.
-  if (!fills_page_cache && *byte_count > 0 && handle.inode->may_allow_stores() &&
-      handle.inode->kernel_size.may_be_below(piece.offset + *byte_count)) {
+  const size_t byte_count = get_total_size(*buffers);
+  if (!fills_page_cache && byte_count > 0 && handle.inode->may_allow_stores() &&
+      handle.inode->kernel_size.may_be_below(offset + byte_count)) {
     RETURN_IF_ERROR(update_kernel_size(request, handle, InodeLock::kUnknown));
   }
-  fuse_reply_buf(request.get_raw(), buffer.data(), *byte_count);
+  reply_buffers(request, std::move(*buffers));
   return {};
 }
 

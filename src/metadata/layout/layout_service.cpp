@@ -259,7 +259,20 @@ LayoutId LayoutService::write_layout(const Caller& caller, const pb::Open::Reque
   return layout_id;
 }
 
+// A reader of an older checkpoint renews its view lease without waiting for the writers' records.
 Task<Result<pb::LayoutGet::Reply>> LayoutService::get_layout(
+    const Caller& caller, const pb::LayoutGet::Request& request) {
+  auto reply = co_await execute_layout_get(caller, request);
+  const PendingChanges* changes = term_.find_pending_changes();
+  const Layout* soft_layout = term_.soft_layouts.find_layout(request.layout_id());
+  if (!reply || request.view_hold_ns() > 0 || changes == nullptr || soft_layout == nullptr ||
+      !changes->is_file_durable(soft_layout->file_id)) {
+    co_await term_.wait_until_durable();
+  }
+  co_return reply;
+}
+
+Task<Result<pb::LayoutGet::Reply>> LayoutService::execute_layout_get(
     const Caller& caller, const pb::LayoutGet::Request& request) {
   if (request.iomode() != pb::IOMODE_NONE && !caller.outcome) {
     CO_RETURN_IF_ERROR(co_await grant_segment(caller, request));

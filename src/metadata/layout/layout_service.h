@@ -31,6 +31,7 @@ class LayoutService {
         rewrites_(rewrites) {}
 
   Task<Result<pb::Open::Reply>> open_file(const Caller& caller, const pb::Open::Request& request);
+  // Returns once its result is durable.
   Task<Result<pb::LayoutGet::Reply>> get_layout(const Caller& caller,
                                                 const pb::LayoutGet::Request& request);
   Result<pb::LayoutReturn::Reply> return_layout(const Caller& caller,
@@ -39,6 +40,8 @@ class LayoutService {
                                               const pb::LayoutError::Request& request);
 
  private:
+  Task<Result<pb::LayoutGet::Reply>> execute_layout_get(const Caller& caller,
+                                                        const pb::LayoutGet::Request& request);
   struct InitialGrant {
     FileId file_id = 0;
     pb::Iomode iomode = pb::IOMODE_NONE;

@@ -19,6 +19,10 @@ class PendingChanges {
   // True if no pending record affects the entry of `step`, or the attributes of its inode other
   // than through the entries of a directory. False for symbolic links, "." and "..".
   [[nodiscard]] bool is_step_durable(const ResolvedPath& step) const;
+  // True if no pending record affects the attributes, the view or the placement of a file.
+  [[nodiscard]] bool is_file_durable(FileId file_id) const {
+    return !inode_counts_.contains(file_id);
+  }
   // For the inode of such a step. Leaves out the effects of pending entries on a directory.
   [[nodiscard]] pb::Attributes encode_durable_attributes(const Inode& inode) const;
 

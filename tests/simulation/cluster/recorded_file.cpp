@@ -134,7 +134,13 @@ Task<Status> RecordedFile::read_ranges(std::vector<ByteRange> ranges) {
     pieces.push_back({piece.offset, piece.bytes, /*may_stop_at_lost_byte=*/true});
   observation.call = start_call(description);
   observation.view_time = observation.call.start;
-  CO_ASSIGN_OR_RETURN(const uint64_t byte_count, co_await file_->read(pieces));
+  uint64_t byte_count = pieces.front().destination.size();
+  if (const auto buffers =
+          pieces.size() == 1 ? file_->try_read(pieces.front().offset, byte_count) : std::nullopt) {
+    copy_buffers(*buffers, pieces.front().destination.data());
+  } else {
+    CO_ASSIGN_OR_RETURN(byte_count, co_await file_->read(pieces));
+  }
   observation.call.end = end_call(observation.call);
   observation.min_size = find_lowest_size(ranges, byte_count);
   observation.max_size = find_lowest_size(ranges, byte_count + 1) - 1;

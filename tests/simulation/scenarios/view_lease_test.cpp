@@ -1,4 +1,6 @@
 // What a reader or an appender sees of other clients' commits.
+#include <sys/stat.h>
+
 #include "protocol/link.pb.h"
 #include "simulation/scenarios/scenario.h"
 #include "simulation/scenarios/uncached_call_counter.h"
@@ -99,6 +101,57 @@ TEST_F(ViewLeaseScenario, ReadsOfAFileWithoutWritersNeedOnlyOneProbeEach) {
   for (int index = 0; index < 10; ++index) EXPECT_EQ(read_text(reader), "data");
   EXPECT_EQ(counter.get_count(), 0);
   EXPECT_EQ(probe_count, 10);
+}
+
+TEST_F(ViewLeaseScenario, ReadsFromDataServersNeedNoProbe) {
+  cluster.get_session_options().data_cache_bytes = 0;
+  write_file(connect_client(), "data");
+  Client& reader = add_reader();
+  EXPECT_EQ(read_text(reader), "data");
+  count_probes(reader);
+  for (int index = 0; index < 10; ++index) EXPECT_EQ(read_text(reader), "data");
+  EXPECT_EQ(probe_count, 0);
+}
+
+TEST_F(ViewLeaseScenario, DataServersRevealAClockStopThatTheyHaveShared) {
+  cluster.get_session_options().data_cache_bytes = 0;
+  Client& writer = connect_client();
+  for (const bool stops_data_server : {false, true}) {
+    write_file(writer, stops_data_server ? "longer" : "old");
+    Client& reader = add_reader();
+    const size_t size = read_text(reader).size();
+    hold_frames<pb::RevokeView>(reader, rpc::FrameKind::kRequest);
+    reader.machine.get_node().stop_clock(5s);
+    if (stops_data_server) find_first_replica().get_node().stop_clock(5s);
+    // Only the size changes, so no replica has a later version.
+    ASSERT_THAT(run_task(truncate_path({recorder, *writer.machine.get_session()}, kPath, size + 1)),
+                is_ok());
+    EXPECT_EQ(read_text(reader).size(), size + 1);
+    release_frames();
+  }
+}
+
+TEST_F(ViewLeaseScenario, ViewOfAClosedFileIsRenewedWithoutTheJournal) {
+  Client& other = connect_client();
+  write_file(other, "data");
+  Client& reader = add_reader();
+  simulator.run_for(600ms);
+  cluster.get_store().set_available(false);
+  pb::MakeNode::Request request;
+  request.mutable_location()->set_path("/other");
+  request.set_mode(S_IFDIR);
+  const auto make_directory = [](client::Session& session,
+                                 pb::MakeNode::Request request) -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await session.call(std::move(request)));
+    co_return {};
+  };
+  auto creation = start_task(make_directory(*other.machine.get_session(), request), 20ms);
+  const SimulatedTime start_time = simulator.get_time();
+  EXPECT_EQ(read_text(reader), "data");
+  EXPECT_LT(simulator.get_time() - start_time, 20ms);
+  EXPECT_FALSE(creation.is_ready());
+  cluster.get_store().set_available(true);
+  EXPECT_THAT(run_task(std::move(creation)), is_ok());
 }
 
 TEST_F(ViewLeaseScenario, ConcurrentReadsShareAProbeThatStartsAfterThem) {

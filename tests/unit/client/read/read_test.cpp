@@ -265,6 +265,27 @@ TEST_F(ReadTest, StridedSmallReadsArePrefetchedWithoutTheGaps) {
   EXPECT_LT(received_bytes, bytes.size() / 7);
 }
 
+TEST_F(ReadTest, InterleavedDescriptorsShareTheirPrefetches) {
+  constexpr uint64_t kRankCount = 16;
+  constexpr uint64_t kRecordBytes = 1000;
+  bytes = generate_bytes(32 * kMiB);
+  store_bytes(0, bytes);
+  ASSERT_THAT(run_task(reader->sync()), is_ok());
+  std::vector<Handle> ranks;
+  while (ranks.size() < kRankCount) ranks.push_back(open_file(session, false));
+  const uint64_t record_count = bytes.size() / kRecordBytes;
+  for (uint64_t index = 0; index < record_count; ++index) {
+    reader = ranks[index % kRankCount];
+    expect_bytes(index * kRecordBytes, kRecordBytes);
+  }
+  size_t range_count = 0;
+  for (const ScriptedDataServer& server : data_servers) {
+    for (const auto& request : server.get_requests<pb::Read>())
+      range_count += request.offsets_size();
+  }
+  EXPECT_LT(range_count, record_count / 4);
+}
+
 TEST_F(ReadTest, MixedPatternsReturnTheRightBytes) {
   for (int run = 0; run < 200; ++run) {
     const size_t length = 1 + metadata.node.generate_random() % (size_t{2} << run % 17);
