@@ -17,7 +17,7 @@ typedef struct {
 // job on an error. `is_collective` selects collective or independent data access.
 typedef struct {
   const char* name;
-  void (*create_file)(const char* path, const Tile* tile, bool is_collective);
+  void (*create_file)(const char* path, const Tile* tile, bool is_collective, int step_count);
   // Returns the number of steps in the file.
   int (*open_file)(const char* path, const Tile* tile, bool is_collective);
   // The step is durable when this function returns.

@@ -35,7 +35,8 @@ static void open_container(const char* path, const Tile* tile, bool is_collectiv
   CHECK(H5Pclose(properties));
 }
 
-static void create_file(const char* path, const Tile* tile, bool is_collective) {
+static void create_file(const char* path, const Tile* tile, bool is_collective, int step_count) {
+  (void)step_count;  // The library sets the size of the file.
   open_container(path, tile, is_collective, /*is_new=*/true);
   const hsize_t max_extent[] = {H5S_UNLIMITED, state.extent[1], state.extent[2], state.extent[3]};
   const hid_t space = CHECK(H5Screate_simple(1 + kAxisCount, state.extent, max_extent));

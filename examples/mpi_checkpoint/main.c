@@ -114,7 +114,7 @@ static void write_checkpoint(const Job* job, double* values) {
   }
   MPI_Barrier(MPI_COMM_WORLD);
   const double start_time = MPI_Wtime();
-  job->format->create_file(temporary_path, &job->tile, job->is_collective);
+  job->format->create_file(temporary_path, &job->tile, job->is_collective, job->step_count);
   for (int step = 0; step < job->step_count; ++step) {
     compute_step(&job->tile, step, values);
     job->format->write_step(step, values);

@@ -26,15 +26,21 @@ static void open_with_mode(const char* path, const Tile* tile, bool is_collectiv
   CHECK(MPI_File_open(MPI_COMM_WORLD, path, mode, MPI_INFO_NULL, &state.file));
 }
 
-static void select_step(int step) {
+static MPI_Offset get_step_offset(int step) {
   const MPI_Offset step_size = (MPI_Offset)sizeof(double) * count_cells(state.tile.grid_size);
-  CHECK(MPI_File_set_view(state.file, (MPI_Offset)sizeof(int) + step * step_size, MPI_DOUBLE,
-                          state.tile_type, "native", MPI_INFO_NULL));
+  return (MPI_Offset)sizeof(int) + step * step_size;
 }
 
-static void create_file(const char* path, const Tile* tile, bool is_collective) {
+static void select_step(int step) {
+  CHECK(MPI_File_set_view(state.file, get_step_offset(step), MPI_DOUBLE, state.tile_type, "native",
+                          MPI_INFO_NULL));
+}
+
+static void create_file(const char* path, const Tile* tile, bool is_collective, int step_count) {
   open_with_mode(path, tile, is_collective, MPI_MODE_CREATE | MPI_MODE_WRONLY);
   CHECK(MPI_File_set_size(state.file, 0));
+  // Linux runs the writes of one machine that extend a file one at a time.
+  CHECK(MPI_File_set_size(state.file, get_step_offset(step_count)));
   CHECK(MPI_Barrier(MPI_COMM_WORLD));
 }
 

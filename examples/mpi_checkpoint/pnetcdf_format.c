@@ -26,7 +26,8 @@ static void begin_data_access(const Tile* tile, bool is_collective) {
   if (!is_collective) CHECK(ncmpi_begin_indep_data(state.file));
 }
 
-static void create_file(const char* path, const Tile* tile, bool is_collective) {
+static void create_file(const char* path, const Tile* tile, bool is_collective, int step_count) {
+  (void)step_count;  // The library sets the size of the file.
   CHECK(ncmpi_create(MPI_COMM_WORLD, path, NC_CLOBBER | NC_64BIT_DATA, MPI_INFO_NULL, &state.file));
   const char* names[kAxisCount] = {"z", "y", "x"};
   int dimensions[1 + kAxisCount];

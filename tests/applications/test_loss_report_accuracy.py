@@ -147,11 +147,19 @@ def test_concurrent_handles_must_commit_every_row(cluster, row_count: int,
     with pytest.raises(ClientError):
         file.close()
     files = [client.open_file("/new", "w") for _ in range(3)]
-    for file, first_row in zip(files, [0, 1, 1 if last_handle_action == "duplicate" else 2]):
+
+    def write_rows(index: int, first_row: int) -> None:
         for offset in offsets[first_row::3]:
-            file.write(offset, b"No")
+            files[index].write(offset, b"No")
+
+    write_rows(0, 0)
+    write_rows(1, 1)
+    if last_handle_action != "abort":
+        write_rows(2, 1 if last_handle_action == "duplicate" else 2)
     files[0].close()
     files[1].close()
+    if last_handle_action == "abort":  # The other handles' commit would have included these rows.
+        write_rows(2, 2)
     (files[2].abort if last_handle_action == "abort" else files[2].close)()
     with contextlib.suppress(ClientError):
         client.rename_file("/new", "/state")

@@ -25,6 +25,16 @@ METRICS_SAMPLE_COUNT = 200
 RECORDERS_PER_INTERFACE = 2 if CORE_COUNT >= 8 else 1
 
 
+class SharedMountFaults(faults.ClientFaults):
+    """Acts on the first recorder's mount, which all but one recorder use."""
+
+    def choose_target(self):
+        return "client0"
+
+    def inject_kill(self, name):
+        self.inject_kill_of_process_on_mount(name)
+
+
 def start_recording(start_cluster, lease, may_evict, is_soak, **options):
     cluster = start_cluster(data_servers=SERVER_COUNT, lease=f"{lease}s", move_delay="100ms",
                             is_partitionable=True, **options)
@@ -85,6 +95,24 @@ def test_concurrent_faults_longer_than_the_lease_cause_no_violation(
     report, checkpoint_failures = run_faults(recording, groups, SOAK_DURATION * is_soak or 60)
     assert report.coverage["evict"] > 0 and report.coverage["replay:after expiry"] > 0
     assert not [failure for failure in checkpoint_failures if '"verified":false' in failure]
+
+
+@pytest.mark.parametrize("has_faults", [False, True])
+def test_many_descriptors_on_one_mount_cause_no_violation(start_cluster, is_soak, has_faults):
+    cluster = start_cluster(data_servers=SERVER_COUNT, lease="3s" if has_faults else "10s",
+                            is_partitionable=True)
+    recording = Recording(cluster, lease=3 if has_faults else 10, may_evict=has_faults)
+    mount = None
+    for workload in ["mixed", "checkpoint", "descriptors"] * 3:
+        mount = recording.start_recorder("mount", workload=workload, mount=mount)
+    recording.start_recorder("mount")
+    recording.wait_for_transfers()
+    if has_faults:
+        group = SharedMountFaults(cluster, recording.log, 4, recording)
+        faults.run_fault_groups([group], SOAK_DURATION * is_soak or 10)
+    recording.record_healthy_period()
+    report = recording.finish_history()
+    assert has_faults or not list_application_errors(report), report.format_text()
 
 
 def test_general_outages_longer_than_the_eviction_timeout_cause_no_error(start_cluster, is_soak):
