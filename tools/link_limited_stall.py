@@ -118,6 +118,8 @@ def measure_stall(cluster: Any, options: argparse.Namespace) -> dict[str, object
     striping = ["--stripe-count", options.stripe_count] if options.stripe_count else []
     if options.compression:
         striping += ["--compression", options.compression]
+    if options.erasure_coding:
+        striping += ["--erasure-coding", options.erasure_coding]
     cluster.run_command("mkdir", "/measured", *striping)
     initial_bytes = cluster.get_received_bytes()
 
@@ -163,7 +165,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--link-mib-s", type=int, default=16, help="of each server, each way")
     parser.add_argument("--queue-ms", type=int, default=50,
                         help="the delay in a link's queue beyond which it drops packets")
-    parser.add_argument("--seconds", type=float, default=10, help="the stall that the links allow")
+    parser.add_argument("--seconds", type=float, default=10,
+                        help="the stall that the links allow with two mirrors")
     parser.add_argument("--clients", type=int, help="by default 10 per server")
     parser.add_argument("--client-machines", type=int, default=0,
                         help="each has a link like a server's; by default clients have no limit")
@@ -172,6 +175,8 @@ def parse_options() -> argparse.Namespace:
                         help="on each machine; by default clients use the library")
     parser.add_argument("--data-file", help="real data; by default it is incompressible")
     parser.add_argument("--compression", choices=["auto", "always", "never"])
+    parser.add_argument("--erasure-coding", metavar="K+M",
+                        help="in place of two mirrors; the checkpoint keeps its size")
     parser.add_argument("--record-size", type=int)
     parser.add_argument("--skew", type=float, help="the Zipf exponent of the ranks' shares")
     parser.add_argument("--files", type=int, default=4)

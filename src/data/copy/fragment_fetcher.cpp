@@ -33,7 +33,7 @@ std::optional<Buffer> decode_cell(RowCodec& codec, const StoredFragment& fragmen
   }
   std::array<char*, kMaxShardCount> slots;
   for (size_t index = 0; index < peer_cells.size(); ++index) {
-    slots[index] = scratch.data() + index * kCellSize;
+    slots[index] = scratch.data() + index * geometry.get_cell_size(0, row);
     cells[index] = {slots[index], geometry.get_cell_size(index, row)};
   }
   const auto [data_count, parity_count] = geometry.scheme;

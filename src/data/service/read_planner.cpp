@@ -132,7 +132,9 @@ class FragmentMapBuilder {
   }
 
   void add_span(uint32_t batch_number, uint32_t offset, uint32_t length) {
-    if (batch_number > 0) cost_ += estimate_cost({offset, offset + length});
+    if (batch_number > 0)
+      cost_ +=
+          estimate_cost(payloads_[batch_number - 1]->fragment->geometry, {offset, offset + length});
     const int last = map_.span_lengths_size() - 1;
     if (last >= 0 && map_.span_batch_numbers(last) == batch_number &&
         map_.span_offsets(last) + map_.span_lengths(last) == offset) {
@@ -143,15 +145,14 @@ class FragmentMapBuilder {
     map_.add_span_lengths(length);
   }
 
-  [[nodiscard]] uint64_t estimate_cost(ByteRange stored) const {
+  [[nodiscard]] uint64_t estimate_cost(const FragmentGeometry& geometry, ByteRange stored) const {
     bool is_degraded = false;
     if (missing_shards_ != 0) {
-      visit_cell_parts(scheme_, stored, [&](const CellPart& part) {
+      visit_cell_parts(geometry, stored, [&](const CellPart& part) {
         is_degraded |= (missing_shards_ & get_shard_bit(part.shard_index)) != 0;
       });
     }
     if (!is_degraded) return stored.end - stored.offset;
-    const FragmentGeometry geometry{scheme_};
     const ByteRange rows = geometry.find_rows(stored);
     return (rows.end - rows.offset) * geometry.get_row_size();
   }

@@ -69,16 +69,19 @@ class BatchSplitter {
  private:
   void add_row(uint32_t row) {
     const auto [data_count, parity_count] = geometry_.scheme;
-    const uint32_t* cell_checksums =
-        batch_.descriptor.chunk_checksums().data() + size_t{row} * data_count;
+    const bool has_chunk_cells = geometry_.get_cell_stride(row) == kCellSize;
+    std::array<uint32_t, kMaxDataShardCount> cell_checksums;
     RowCells cells;
     size_t count = 0;
     for (; count < data_count && geometry_.get_cell_size(count, row) > 0; ++count) {
       Buffer cell = cutter_.take_cell(geometry_.get_cell_size(count, row));
       cells[count] = fragments_[count].payload.emplace_back(std::move(cell)).get_view();
+      cell_checksums[count] =
+          has_chunk_cells ? batch_.descriptor.chunk_checksums(size_t{row} * data_count + count)
+                          : compute_crc32c(cells[count]);
       checksums_[count].push_back(cell_checksums[count]);
     }
-    message_.add_row_checksums(compute_row_checksum({cell_checksums, count}));
+    message_.add_row_checksums(compute_row_checksum(std::span(cell_checksums).first(count)));
     std::array<char*, kMaxParityShardCount> parity_cells;
     for (size_t index = 0; index < parity_count; ++index) {
       parity_cells[index] =

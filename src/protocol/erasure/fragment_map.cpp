@@ -22,7 +22,8 @@ void visit_spans(const pb::FragmentMap& map, RedundancyScheme scheme, PartVisito
     if (number == 0) {
       visit_hole(map.span_lengths(index));
     } else {
-      visit_cell_parts(scheme, {offset, offset + map.span_lengths(index)},
+      visit_cell_parts({scheme, map.batch_sizes(number - 1)},
+                       {offset, offset + map.span_lengths(index)},
                        [&](const CellPart& part) { visit_part(number - 1, part); });
     }
   }
@@ -118,8 +119,10 @@ class PayloadJoiner {
     if (found == degraded_rows_.end() || *found != row) {
       return take_bytes(part.shard_index, part.length);
     }
+    const uint32_t stride =
+        FragmentGeometry{scheme_, map_.batch_sizes(batch_index)}.get_cell_stride(part.row);
     return decoded_rows_.get_view().substr((found - degraded_rows_.begin()) * get_row_size() +
-                                               size_t{part.shard_index} * kCellSize + part.offset,
+                                               size_t{part.shard_index} * stride + part.offset,
                                            part.length);
   }
 

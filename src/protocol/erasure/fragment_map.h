@@ -21,19 +21,18 @@ struct CellPart {
   uint32_t length = 0;
 };
 
-// Invokes `visit` with each CellPart of the stored bytes `range` of a batch.
+// Invokes `visit` with each CellPart of the stored bytes `range`, which lies in the batch.
 template <typename Visitor>
-void visit_cell_parts(RedundancyScheme scheme, ByteRange range, Visitor visit) {
-  const uint32_t first_cell = range.offset / kCellSize;
-  CellPart part{first_cell / scheme.data_shard_count, first_cell % scheme.data_shard_count,
-                static_cast<uint32_t>(range.offset % kCellSize)};
-  for (; !range.is_empty(); part.offset = 0) {
-    part.length = std::min<uint64_t>(kCellSize - part.offset, range.end - range.offset);
-    visit(std::as_const(part));
-    range.offset += part.length;
-    if (++part.shard_index == scheme.data_shard_count) {
-      part.shard_index = 0;
-      ++part.row;
+void visit_cell_parts(const FragmentGeometry& geometry, ByteRange range, Visitor visit) {
+  for (uint32_t row = range.offset / geometry.get_row_size(); !range.is_empty(); ++row) {
+    const uint32_t stride = geometry.get_cell_stride(row);
+    const uint32_t offset = range.offset - uint64_t{row} * geometry.get_row_size();
+    for (CellPart part{row, offset / stride, offset % stride};
+         part.shard_index < geometry.scheme.data_shard_count && !range.is_empty();
+         ++part.shard_index, part.offset = 0) {
+      part.length = std::min<uint64_t>(stride - part.offset, range.end - range.offset);
+      visit(std::as_const(part));
+      range.offset += part.length;
     }
   }
 }

@@ -74,11 +74,11 @@ bool RowCodec::decode_row(const FragmentGeometry& geometry, uint32_t row, const 
     const bool is_data = index < data_count;
     if (cells[index].size() == geometry.get_cell_size(index, row)) {
       source_mask |= get_shard_bit(index);
-      sources[source_count++] = get_library_pointer(
-          is_data ? copy_padded_cell(cells[index], size, output + index * kCellSize)
-                  : cells[index].data());
+      sources[source_count++] =
+          get_library_pointer(is_data ? copy_padded_cell(cells[index], size, output + index * size)
+                                      : cells[index].data());
     } else if (is_data) {
-      targets[target_count++] = get_library_pointer(output + index * kCellSize);
+      targets[target_count++] = get_library_pointer(output + index * size);
     }
   }
   if (source_count < data_count) return false;
@@ -91,7 +91,7 @@ bool RowCodec::decode_row(const FragmentGeometry& geometry, uint32_t row, const 
   size_t cell_count = 0;
   for (; cell_count < data_count && geometry.get_cell_size(cell_count, row) > 0; ++cell_count) {
     checksums[cell_count] =
-        compute_crc32c({output + cell_count * kCellSize, geometry.get_cell_size(cell_count, row)});
+        compute_crc32c({output + cell_count * size, geometry.get_cell_size(cell_count, row)});
   }
   return compute_row_checksum(std::span(checksums).first(cell_count)) == row_checksum;
 }

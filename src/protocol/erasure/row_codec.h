@@ -24,7 +24,7 @@ class RowCodec {
   // Writes `cells[0].size()` bytes to each of `parity_cells`, one per parity shard. Reads only the
   // data cells, of which none may be longer than the first.
   void encode_row(const RowCells& cells, std::span<char* const> parity_cells);
-  // Writes the data cells of `row` to `output`, which has room for a whole row. Returns false if
+  // Writes the batch's bytes in `row` to `output`, which has room for a full row. Returns false if
   // too few `cells` are known, or the result does not have `row_checksum`.
   [[nodiscard]] bool decode_row(const FragmentGeometry& geometry, uint32_t row,
                                 const RowCells& cells, uint32_t row_checksum, char* output);

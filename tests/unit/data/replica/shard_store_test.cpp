@@ -164,7 +164,7 @@ TEST(ShardStoreTest, OverwrittenRowsOfAPartlyLiveBatchAreGarbage) {
   stores.commit_ranges({{3 * ShardStores::kRowSize - 1, 18 * ShardStores::kRowSize + 1}});
   for (StoreFixture& shard : stores.shards) {
     const uint64_t live_bytes = ShardStores::count_live_bytes(shard);
-    EXPECT_NEAR(live_bytes, 20 * kCellSize, 4);
+    EXPECT_NEAR(live_bytes, 20 * kCellSize, 8);
     ShardStores::relocate_live_rows(shard);
     shard.restart_after_power_loss();
     EXPECT_EQ(ShardStores::count_live_bytes(shard), live_bytes);

@@ -129,6 +129,18 @@ TEST(BatchSplitTest, ASmallBatchHasBytesOnlyOnOneDataShardAndTheParityShards) {
   EXPECT_EQ(sizes, (std::vector<size_t>{3000, 1, 1, 1, 1, 1, 1, 1, 3000, 3000}));
 }
 
+TEST(BatchSplitTest, TheShardsOfALargerBatchGetEqualShares) {
+  for (const size_t size : {4097, 33000, 47000, 53001}) {
+    const SplitBatch batch(kEightPlusTwo, generate_batch_bytes(size));
+    for (size_t index = 0; index < batch.fragments.size(); ++index) {
+      const EncodedBatch& fragment = batch.fragments[index];
+      EXPECT_LE(batch.payloads[index].size(), size / 8 + kCellAlignment);
+      EXPECT_TRUE(std::ranges::equal(fragment.descriptor.chunk_checksums(),
+                                     compute_chunk_checksums(fragment.payload)));
+    }
+  }
+}
+
 TEST(BatchSplitTest, MalformedFragmentsAreRefused) {
   const EncodedBatch fragment = SplitBatch(kEightPlusTwo, generate_batch_bytes(65536)).fragments[1];
   const auto decode_changed = [&](const std::function<void(pb::Fragment&)>& change) {
@@ -142,7 +154,7 @@ TEST(BatchSplitTest, MalformedFragmentsAreRefused) {
   EXPECT_FALSE(decode_changed([](pb::Fragment& message) { message.set_shard_index(10); }));
   EXPECT_FALSE(decode_changed([](pb::Fragment& message) { message.set_data_shard_count(0); }));
   EXPECT_FALSE(decode_changed([](pb::Fragment& message) { message.set_parity_shard_count(9); }));
-  EXPECT_FALSE(decode_changed([](pb::Fragment& message) { message.set_batch_size(65535); }));
+  EXPECT_FALSE(decode_changed([](pb::Fragment& message) { message.set_batch_size(65000); }));
   EXPECT_FALSE(decode_changed([](pb::Fragment& message) { message.add_row_checksums(0); }));
   pb::Batch descriptor = fragment.descriptor;
   descriptor.mutable_fragment()->set_shard_index(2);
@@ -153,7 +165,7 @@ TEST(FragmentMapTest, MalformedMapsAndPayloadsAreRefused) {
   pb::FragmentMap valid;
   valid.add_batch_sizes(5000);
   valid.add_span_batch_numbers(1);
-  valid.add_span_offsets(4094);
+  valid.add_span_offsets(2558);
   valid.add_span_lengths(3);
   valid.set_original_size(3);
   const auto join = [](const pb::FragmentMap& map, ShardMask shards, const RowCells& payloads) {
@@ -170,7 +182,7 @@ TEST(FragmentMapTest, MalformedMapsAndPayloadsAreRefused) {
   map.set_span_batch_numbers(0, 2);
   EXPECT_EQ(join(map, 0b11, {"ab", "c"}), "refused");
   map = valid;
-  map.set_batch_sizes(0, 4096);
+  map.set_batch_sizes(0, 2560);
   EXPECT_EQ(join(map, 0b11, {"ab", "c"}), "refused");
   map = valid;
   map.set_original_size(4);
