@@ -5,3 +5,107 @@
 On 32 cores, 4,000 clients and 200 servers share their processors and have no links, so such a run cannot tell which machine limits the
 real job. With 4,000 mounts and 200 servers on separate machines: which resource is full in each phase, for each pattern, and who finishes
 last? And what changes at the full 2 TB, which has never run?
+
+## Method
+
+303 virtual machines: 3 with four cores for the metadata servers and etcd, 200 data servers in 10 racks with one core and 400 Mbit/s, and 100 clients
+with two cores and 40 mounts each. That is the full number of clients and servers, but not of machines, and the links are far slower than the lab's.
+The network is a tunnel in user space on the same cores, and the hosts take away up to 60% of a machine's time ("stolen"). Default settings, so clocks
+are not trusted. `leasefs bench checkpoint --mount` wrote incompressible data into four files with two mirrors, and read every byte back.
+`tools/record_machine.py` sampled each machine four times a second, and `tools/time_table.py` made the tables. Each case ran once.
+
+**The limit** is the time that the data servers' links need: twice the size, divided by 200 links of 50 MB/s. Disks were 5% busy. The clients' links
+are not capped. A machine counts as on the link, computing or on disk in each half second in which 85% of that resource was used, and otherwise as waiting.
+Stolen time counts as computing.
+
+## 2 TB at commit 6dcdf17
+
+4,000 mounts write strided records of 47,008 bytes, beside 25 readers, whose p99 was 505 ms.
+
+The stall is 771.9 s, 1.93 times the 400.1 s that the links of 200 data servers need. Verified: True.
+
+| Machines finished, s | Half | 90% | Last | Long tail |
+| --- | --- | --- | --- | --- |
+| Create | 0.0 | 0.0 | 0.0 | 0.0 |
+| Open | 2.9 | 3.4 | 6.3 | 2.8 |
+| Write calls | 612.6 | 628.4 | 771.5 | 143.2 |
+| Data servers received | 620.8 | 623.6 | 665.9 | 42.3 |
+| Sync and close | 667.0 | 668.7 | 771.7 | 103.0 |
+| Header and rename | 771.9 | 771.9 | 771.9 | 0.0 |
+
+| Up to the 90% | on the link | computing | on disk | waiting | Mean use of link, cores, disk | Cores by program | Packets/s | Retransmissions/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Clients | 0% | 11% | 0% | 89% | 0%, 50%, 0% | mount 16%, stolen 11%, tunnel 10%, host agent 8% | 4,490 | 12 |
+| Data servers | 58% | 5% | 0% | 37% | 64%, 50%, 5% | tunnel 17%, data-server 12%, host agent 9%, stolen 8% | 2,372 | 1 |
+| Metadata server | 0% | 2% | 0% | 98% | 0%, 62%, 4% | metadata-server 21%, tunnel 14%, host agent 12%, etcd 5%, stolen 5% | 48,650 | 592 |
+
+The mean rank spent 1.5 s in open, 455.4 s in write, 147.1 s in close.
+
+| Request | Count | Median, ms | Slowest 1%, ms |
+| --- | --- | --- | --- |
+| open call |  | 305.32 | 1,197.07 |
+| write call |  | 0.06 | 369.83 |
+| close call |  | 7.34 | 204,891.11 |
+| data_write, in the server | 53,601,999 | up to 10 | up to 100 |
+| GetSpace, in the server | 3,635,510 | up to 10 | up to 100 |
+| Renew, in the server | 1,408,315 | up to 3 | up to 100 |
+| LeaseStamps, in the server | 355,888 | up to 0.1 | up to 1 |
+| LayoutGet, in the server | 345,903 | up to 10 | up to 100 |
+| data_read, in the server | 322,998 | up to 5 | up to 100 |
+| LayoutCommit, in the server | 115,735 | up to 1000 | up to 3000 |
+| StatPath, in the server | 16,861 | up to 30 | up to 100 |
+| Open, in the server | 16,001 | up to 100 | up to 1000 |
+
+| Last machines | Finished, s | Traffic, MiB | CPU-s per GB | Stolen | Mean use of link, cores, disk |
+| --- | --- | --- | --- | --- | --- |
+| median client | 667.2 | 39,586 | 12.1 | 22% | 0%, 59%, 0% |
+| client-69 | 678.2 | 39,295 | 13.2 | 45% | 0%, 85%, 0% |
+| client-11 | 681.1 | 39,625 | 23.4 | 18% | 0%, 89%, 0% |
+| client-26 | 771.7 | 40,989 | 23.7 | 28% | 0%, 94%, 0% |
+| median data server | 620.8 | 24,068 | 10.1 | 10% | 67%, 51%, 5% |
+| data-97 | 627.3 | 21,597 | 16.5 | 14% | 70%, 74%, 7% |
+| data-114 | 628.6 | 21,097 | 12.9 | 14% | 68%, 59%, 7% |
+| data-183 | 665.9 | 22,087 | 12.2 | 48% | 69%, 91%, 15% |
+
+The median data server's link, by time:
+
+| Seconds | 0 to 30 | To 330 | To 390 | To 510 | To 630 | To 690 | To 772 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Share in use | 87% | 94 to 99% | 80 to 90% | 29 to 52% | 4 to 27% | 2 to 6% | 1% |
+
+**The links are full for the first four fifths of the bytes. The last fifth takes as long as those.** The 90% mark hides that, because every client writes to
+every server, so one slow server delays all clients alike.
+
+| What they waited for | Evidence |
+| --- | --- |
+| One slower data server, until 666 s | `data-183` had 48% of its core stolen and received at 69% of its link, from the start to the end. It was never relieved. All 2,770 logged waits for space name it. |
+| Copies that were not needed | Files left 16 servers as "far slower than the others". Of six that were examined, four had filled their links until a few seconds before. Each departure copied all that the server had received, and commits waited for it: 12,000 logged waits, and a median LayoutCommit above 0.3 s. The servers received 1.08 times the checkpoint. |
+| One slower client machine, until 772 s | `client-26` used twice the CPU time per byte and had 28% stolen. The tickets of its mounts expired 8 times, which lost no write. |
+
+The disks were 85% full at the end, which shortened the space grants: 3.6 million requests for space. An emptier cluster was not measured.
+
+## Smaller checkpoints at commit 6dcdf17
+
+Times are in seconds, as half of the machines / 90% / the last.
+
+| Mounts × ranks, pattern, size | Stall | Limit | Opened | Data servers received | Closed | Data servers: link, computing, waiting | Clients computing | WRITEs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4,000 × 1, segmented, 64 GiB | 26.0; 20.3 without readers | 13.7 | 1.7 / 1.9 / 2.7 | 15.2 / 17.0 / 25.9 | 24.7 / 25.7 / 25.9 | 47%, 4%, 49% | 5% | 0.16 million |
+| Strided, 64 GiB | 27.8 | 13.7 | 2.8 / 3.2 / 4.0 | 17.4 / 20.5 / 27.6 | 27.3 / 27.7 / 27.7 | 37%, 15%, 47% | 24% | 2.8 million |
+| Grid, 32 GiB | 36.2 | 6.9 | 2.3 / 2.7 / 4.9 | 20.3 / 21.9 / 29.3 | 28.9 / 29.4 / 36.1 | 0%, 43%, 57% | 53% | 4.2 million |
+| 4 KiB to each file | 3.1 | 0.01 | 2.1 / 2.3 / 2.8 | | 2.3 / 2.5 / 3.0 | 0%, 0%, 100% | 2% | 0.03 million |
+| 100 × 128, segmented, 64 GiB | 22.2 | 13.7 | 2.5 / 3.7 / 5.7 | 19.9 / 20.3 / 20.9 | 19.3 / 20.5 / 22.1 | 42%, 3%, 55% | 7% | 0.26 million |
+| Strided, 64 GiB | 31.6 | 13.7 | 1.8 / 2.0 / 3.2 | 24.8 / 25.4 / 27.5 | 22.7 / 24.4 / 31.5 | 31%, 7%, 62% | 18% | 3.1 million |
+| Grid, 32 GiB | 41.6 | 6.9 | 2.3 / 3.7 / 5.2 | 32.7 / 33.5 / 34.2 | 27.4 / 35.0 / 41.4 | 0%, 30%, 70% | 20% | 7.5 million |
+
+With 4,000 mounts, the last three data servers had 37 to 61% of their core stolen, and the same bytes as the others. With 128 ranks, the machines mostly waited:
+the grid sent the metadata server 211,000 commits, 190,000 requests for stamps and 179,000 for space.
+
+## What follows
+
+| Finding | Change |
+| --- | --- |
+| The tail: a server that is somewhat slower keeps its whole share, while a brief pause moves gigabytes | Move work by what the slowness has cost, and only as much as is needed |
+| Waiting: each descriptor coordinates by itself, and opens take two seconds with idle links | One writer per mount and file; fewer requests |
+| Busy: small WRITEs cost the data servers two to five times the CPU time per byte, and rows fill the clients' cores | Combined frames; staging buffers; interception |
+| The limit itself | Erasure coding sends 1.25 bytes in place of 2 |
