@@ -211,6 +211,11 @@ int64_t leasefs_pwritev(leasefs_file* file, const leasefs_write_piece* pieces, s
   const ErrnoGuard errno_guard;
   const int64_t total_size = check_pieces(file, pieces, piece_count);
   if (total_size < 0) return total_size;
+  if (piece_count == 1 &&
+      file->client->context.try_write_piece(
+          *file->file, {pieces->offset, {static_cast<const char*>(pieces->data), pieces->size}})) {
+    return total_size;
+  }
   const auto reservation = reserve_memory(file, total_size, piece_count);
   if (!reservation) return report_lack_of_memory();
   absl::InlinedVector<client::WritePiece, 1> converted;

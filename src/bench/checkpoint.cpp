@@ -236,6 +236,7 @@ const std::map<std::string, PatternKind>& get_pattern_names() {
   static const std::map<std::string, PatternKind> names{{"segmented", PatternKind::kSegmented},
                                                         {"strided", PatternKind::kStrided},
                                                         {"grid", PatternKind::kGrid},
+                                                        {"mesh", PatternKind::kMesh},
                                                         {"contiguous", PatternKind::kContiguous}};
   return names;
 }

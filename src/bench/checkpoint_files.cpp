@@ -62,7 +62,7 @@ Result<CheckpointFiles::OwnedHandles> CheckpointFiles::create_files(const View& 
     provisional.file_index += files_.size();
     ASSIGN_OR_RETURN(auto handle, view.rank.get_client().open_file(
                                       provisional.path + kTemporarySuffix, OpenMode::kCreate));
-    if (options_.pattern == PatternKind::kGrid) {
+    if (options_.pattern == PatternKind::kGrid || options_.pattern == PatternKind::kMesh) {
       RETURN_IF_ERROR(handle->truncate(files_[index].size));
     }
     RETURN_IF_ERROR(write_range(*handle, provisional, kHeader));

@@ -20,6 +20,7 @@ OwnWrites::OwnWrites(const Layout& layout, const Writer& writer, ExtentCache& ca
     : layout_(layout), writer_(writer), cache_(cache), copy_allowance_(kInitialCopyAllowance) {}
 
 OwnWrites::Change OwnWrites::begin_change() {
+  writer_.take_staged_writes();
   ++change_count_;
   const bool is_cacheable = running_change_count_++ == 0 && layout_.is_only_writer();
   return {is_cacheable ? change_count_ : 0, layout_.get_version()};
@@ -42,6 +43,19 @@ void OwnWrites::finish_write(Change change, std::span<const WritePiece> pieces) 
   }
 }
 
+void OwnWrites::add_records(std::span<const StagedRecord> records) {
+  const Change change = begin_change();
+  std::vector<WritePiece> pieces;
+  if (copy_allowance_ > 0) {
+    for (const StagedRecord& record : records) {
+      pieces.push_back({record.offset, {record.bytes, record.length}});
+    }
+  } else {
+    cache_.erase_extents(get_key(), {records.front().offset, records.back().get_range().end});
+  }
+  finish_write(change, pieces);
+}
+
 void OwnWrites::finish_unknown_change() {
   --running_change_count_;
   discard_bytes();
@@ -58,6 +72,7 @@ bool OwnWrites::is_file_private() const {
 
 bool OwnWrites::can_serve(std::span<const ReadPiece> pieces) {
   copy_allowance_ = cache_.get_capacity();
+  writer_.take_staged_writes();
   const FileView& view = layout_.get_view();
   if (!is_file_private() || view.get_unseen_end() > 0 || view.has_observed_later_version() ||
       view.is_incomplete()) {

@@ -26,6 +26,8 @@ class OwnWrites {
   // No read is served until each change has been finished by one of the next two functions.
   Change begin_change();
   void finish_write(Change change, std::span<const WritePiece> pieces);
+  // For writes that have been drained from staging buffers.
+  void add_records(std::span<const StagedRecord> records);
   // For a truncate or a failed call.
   void finish_unknown_change();
 

@@ -1,5 +1,6 @@
 #include "client/session/context.h"
 
+#include <pthread.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -96,18 +97,43 @@ Context::~Context() {
 
 Status Context::write_pieces(File& file, std::span<const WritePiece> pieces,
                              Precondition* precondition) {
+  LocalTime return_time;
+  Status status;
+  if (pieces.size() == 1) {
+    StagingLanes::Call call(file, pthread_self(), pieces.front());
+    status = run_task(call.write_piece(), precondition);
+    return_time = call.get_return_time();
+  } else {
+    status = run_task(file.write(pieces, &return_time), precondition);
+  }
+  wait_until(return_time);
+  return status;
+}
+
+bool Context::try_write_piece(File& file, WritePiece piece) {
+  StagingLanes::Call call(file, pthread_self(), piece);
+  if (!call.prepare_record() || !publish_record(call)) return false;
+  wait_until(call.get_return_time());
+  return true;
+}
+
+bool Context::publish_record(StagingLanes::Call& call) {
+  if (!call.publish_record()) return false;
+  if (Callback request = call.take_drain_request()) runtime_.submit_callback(std::move(request));
+  return true;
+}
+
+void Context::wait_until(LocalTime time) const {
   // Sleeping overshoots by about this much.
   constexpr Duration kMaxPollingDelay = 80us;
-  LocalTime return_time;
-  Status status = run_task(file.write(pieces, &return_time), precondition);
-  for (Duration delay; (delay = return_time - runtime_.get_time()) > 0s;) {
+  if (time == LocalTime()) return;
+  for (Duration delay; (delay = time - runtime_.get_time()) > 0s;) {
     if (delay > kMaxPollingDelay) {
       std::this_thread::sleep_for(delay - kMaxPollingDelay / 2);
     } else {
       std::this_thread::yield();
     }
   }
-  return status;
 }
 
 Result<std::unique_ptr<Session>> Context::connect_session(bool share_connections) {

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "client/session/session.h"
+#include "client/staging/staging_lanes.h"
 #include "common/real_runtime.h"
 #include "rpc/keys.h"
 
@@ -50,6 +51,11 @@ class Context {
   // saves the two wake-ups of a timer.
   Status write_pieces(File& file, std::span<const WritePiece> pieces,
                       Precondition* precondition = nullptr);
+  // Like write_pieces(), if that needs no lock and no memory. Otherwise returns false and has no
+  // effect. A page fault in `piece` blocks no other thread.
+  bool try_write_piece(File& file, WritePiece piece);
+  // Like call.publish_record(), and passes on its drain request.
+  bool publish_record(StagingLanes::Call& call);
   // Resets a smart pointer to an object of the runtime.
   template <typename Pointer>
   void release(Pointer& pointer) {
@@ -65,6 +71,8 @@ class Context {
   [[nodiscard]] const ClientConfig& get_config() const { return config_; }
 
  private:
+  void wait_until(LocalTime time) const;
+
   ClientConfig config_;
   RealRuntime runtime_;
   std::unique_ptr<rpc::Network> network_;

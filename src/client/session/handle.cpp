@@ -70,6 +70,8 @@ Handle::Handle(Parameters parameters, FileId file_id, LayoutId layout_id)
       own_writes_(layout_, writer_, budgets_.own_writes) {
   file_->handles.push_back(this);
   if (is_writable_) file_->view.revoke_stream_reads();
+  if (is_readable_)
+    writer_.set_record_observer(std::bind_front(&OwnWrites::add_records, &own_writes_));
   layout_.set_change_callback([this] { handle_layout_change(); });
   layout_.set_idle_predicate([this] { return writer_.get_uncommitted_range().is_empty(); });
 }

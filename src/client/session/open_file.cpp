@@ -1,6 +1,7 @@
 #include "client/session/open_file.h"
 
 #include "client/session/locking.h"
+#include "client/staging/staging_lanes.h"
 
 namespace leasefs::client {
 namespace {
@@ -109,6 +110,31 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
     for (const WritePiece& piece : pieces) timer.add_bytes(piece.bytes.size());
     co_return status;
   }
+
+  Task<std::shared_ptr<StagingBuffer>> authorize_buffer(const StagingRequest& request) override {
+    const std::shared_ptr<Cursor> cursor = cursor_;
+    const auto may_write = [this] { return !is_closed_ && !has_lost_locks(); };
+    if (!request_.write() || shared_->is_append() || !may_write()) co_return nullptr;
+    ActivityRecorder& activity = session_.get_activity();
+    cursor->stream.set_staged_call_observer(
+        [&activity, label = label_](uint64_t call_count, uint64_t byte_count) {
+          activity.record_calls(label, pb::CALL_WRITE, call_count, byte_count, 0s);
+        });
+    const LocalTime start_time = session_.get_runtime().get_time();
+    Writer& writer = cursor->handle->get_writer();
+    auto buffer = co_await writer.authorize_buffer(cursor->stream, request);
+    activity.record_calls(label_, pb::CALL_WRITE, 0, 0,
+                          session_.get_runtime().get_time() - start_time);
+    if (may_write()) co_return buffer;
+    writer.release_buffers(cursor->stream, std::nullopt);
+    co_return nullptr;
+  }
+
+  void release_buffer(size_t lane_index) override {
+    cursor_->handle->get_writer().release_buffers(cursor_->stream, lane_index);
+  }
+
+  StagingLanes* get_staging_lanes() override { return staging_lanes_.get(); }
 
   Task<Result<ReservedStamps>> reserve_stamps(ByteRange range, size_t piece_count) override {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
@@ -251,6 +277,7 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
       co_return check_locks();
     }
     const std::shared_ptr<Cursor> cursor = cursor_;
+    cursor->handle->get_writer().release_buffers(cursor->stream, std::nullopt);
     std::optional<ActivityRecorder::Timer> timer;
     if (has_uncommitted_writes(*cursor))
       timer.emplace(session_.get_activity(), label_, pb::CALL_COMMIT);
@@ -507,6 +534,8 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
   uint64_t lock_loss_count_;            // Of file_, at open.
   uint64_t write_loss_count_;           // Of file_, at the last take_write_loss().
   bool is_closed_ = false;
+  std::unique_ptr<StagingLanes> staging_lanes_ =
+      request_.write() ? std::make_unique<StagingLanes>(session_.get_runtime()) : nullptr;
   DescriptorReads reads_;
   SharedHandle::Use use_;  // Empty once closed.
 };

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "common/async.h"
+#include "common/buffer.h"
 #include "common/cluster_clock.h"
 #include "protocol/layout.pb.h"
 #include "protocol/range_set.h"
@@ -16,9 +17,24 @@
 
 namespace leasefs::client {
 
+class StagingBuffer;
+class StagingLanes;
+
 struct WritePiece {
   uint64_t offset = 0;
   std::string_view bytes;
+};
+
+// Returns memory that is aligned to 64 bytes and may be released on any thread, or an empty Buffer.
+using StagingAllocator = std::function<Buffer(size_t size)>;
+
+// See File::authorize_buffer().
+struct StagingRequest {
+  size_t lane_index = 0;  // Names a buffer of the File. StagingLanes uses those below kLaneCount.
+  ByteRange range;        // Of the next write. It is not empty, and ends at or below kMaxFileSize.
+  // These two are for a buffer that another process fills. They apply if the lane needs a new one.
+  StagingAllocator allocate_memory;           // For its header and its ring.
+  std::function<void()> on_malformed_buffer;  // Records were dropped. It must not use the File.
 };
 
 struct ReadPiece {
@@ -98,6 +114,15 @@ class File {
   // With `return_time`, returns before that and stores there the time until which to wait.
   virtual Task<Status> write(std::span<const WritePiece> pieces,
                              LocalTime* return_time = nullptr) = 0;
+  // Lets a caller write without the Runtime; see staging_format.h. Waits until the lane's buffer
+  // has room, and returns it with an authorization that covers the request. Returns null, and has
+  // no effect, if that write needs write(). A buffer is replaced once it has been detached: after
+  // 100 ms without a record, at the end of the layout, and by the next function or close().
+  virtual Task<std::shared_ptr<StagingBuffer>> authorize_buffer(const StagingRequest& request) = 0;
+  // The buffer's published records then count as writes of this File, and no more are accepted.
+  virtual void release_buffer(size_t lane_index) = 0;
+  // Null if the File is read-only. Thread-safe.
+  virtual StagingLanes* get_staging_lanes() = 0;
   // For a write that depends on a read of `range`. A read after this call sees the writes that the
   // stamps outrank, so no write can come between the two unnoticed and be replaced.
   virtual Task<Result<ReservedStamps>> reserve_stamps(ByteRange range, size_t piece_count) = 0;
@@ -183,6 +208,8 @@ struct SessionOptions {
   pb::Credentials credentials;  // For requests whose context has none.
   std::string job;              // Of the same requests; see ActivityRecorder.
   uint64_t write_buffer_bytes = 128 * kMiB;
+  StagingAllocator
+      allocate_credits;  // If set, for the credits of each layout with staging buffers.
   // For repeated reads on read-only handles. Only mounts have it, where processes share it.
   uint64_t data_cache_bytes = 0;
   // Keeps the names and attributes of small, unchanged files under directory leases. Only mounts

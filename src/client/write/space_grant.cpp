@@ -14,8 +14,7 @@ namespace {
 constexpr uint64_t kBytesPerExtent = 32;
 // A chunk's checksum, in a descriptor and in a snapshot.
 constexpr uint64_t kDataBytesPerChecksumByte = 512;
-// A group's header, the padding of the payload, and the commit record.
-constexpr uint64_t kBytesPerBatch = 3 * kBlockSize;
+constexpr uint64_t kBytesPerBatch = SpaceGrant::kBytesPerBatch;
 
 constexpr uint64_t kMaxPredictedBytes = 64 * kMiB;
 // A sequential writer is expected to write this multiple of its bytes so far.
@@ -96,6 +95,13 @@ SpaceRequirement compute_space_requirement(Striping striping, std::span<const Wr
   return requirement;
 }
 
+SpaceRequirement compute_space_requirement(Striping striping, ByteRange range) {
+  SpaceRequirement requirement{.byte_count = range.end - range.offset, .range = range};
+  add_range(striping, range.offset, requirement.byte_count, requirement.stripe_bytes);
+  merge_stripes(requirement.stripe_bytes);
+  return requirement;
+}
+
 void SpaceForecast::add_call(ByteRange range) {
   const ByteRange previous = std::exchange(last_call_, range);
   if (previous.is_empty()) return;
@@ -158,6 +164,7 @@ void SpaceGrant::set_initial_grant(const pb::SpaceGrant& grant) {
 void SpaceGrant::apply_grant(const pb::SpaceGrant& grant) {
   // The CONNECT of a later term has not mentioned it.
   if (grant.term() < layout_.get_lease()->get_space_grants().get_term()) return;
+  layout_.revoke_authorization();
   quota_.apply_grant(grant);
   const pb::SpaceAmount& amount = grant.amount();
   base_bytes_ = amount.base_bytes();
@@ -178,6 +185,15 @@ bool SpaceGrant::covers(const SpaceRequirement& requirement) const {
     const StripeSpace space = found != stripes_.end() ? found->second : StripeSpace();
     return space.used_bytes + add_batch_bytes(entry.second) <= base_bytes_ + space.extra_bytes;
   });
+}
+
+std::vector<int64_t> SpaceGrant::list_unused_bytes(uint32_t stripe_count) const {
+  std::vector<int64_t> byte_counts(stripe_count, is_limited_ ? base_bytes_ : kMaxFileSize);
+  for (const auto& [stripe, space] : stripes_) {
+    if (stripe >= stripe_count) break;
+    byte_counts[stripe] += static_cast<int64_t>(space.extra_bytes - space.used_bytes);
+  }
+  return byte_counts;
 }
 
 SpaceGrant::Charges SpaceGrant::charge_call(const SpaceRequirement& requirement) {
@@ -243,6 +259,7 @@ Task<Status> SpaceGrant::request_space(SpaceRequirement requirement, const Space
 }
 
 pb::GetSpace::Request SpaceGrant::release_unused_space() {
+  layout_.revoke_authorization();
   unreported_stored_bytes_ = get_max_stored_bytes();
   base_bytes_ = 0;
   pb::GetSpace::Request request;
@@ -269,6 +286,7 @@ Task<Result<pb::GetSpace::Reply>> SpaceGrant::send_request(pb::GetSpace::Request
 
 void SpaceGrant::handle_recall(ClusterTime commit_round_time) {
   if (!layout_.get_status()) return;
+  layout_.revoke_authorization();
   if (commit_round_time > finished_round_time_) {
     if (started_round_time_ > finished_round_time_) return;
     started_round_time_ = commit_round_time;

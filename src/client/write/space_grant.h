@@ -10,6 +10,7 @@
 #include "client/session/session.h"
 #include "client/write/quota_allowance.h"
 #include "client/write/write_history.h"
+#include "common/buffer.h"
 #include "common/cluster_clock.h"
 #include "protocol/placement.h"
 
@@ -27,6 +28,7 @@ struct SpaceRequirement {
   ByteRange range;          // Its hull.
 };
 SpaceRequirement compute_space_requirement(Striping striping, std::span<const WritePiece> pieces);
+SpaceRequirement compute_space_requirement(Striping striping, ByteRange range);
 
 // Predicts the space that the write calls of one descriptor will need.
 class SpaceForecast {
@@ -46,6 +48,9 @@ class SpaceForecast {
 // Until set_initial_grant() it is unlimited, as under a metadata server without space accounting.
 class SpaceGrant {
  public:
+  // A group's header, the padding of the payload, and the commit record.
+  static constexpr uint64_t kBytesPerBatch = 3 * kBlockSize;
+
   // Bytes of one stripe that are not durable yet. It must not outlive the SpaceGrant.
   class Charge {
    public:
@@ -84,6 +89,8 @@ class SpaceGrant {
   void set_initial_grant(const pb::SpaceGrant& grant);
 
   [[nodiscard]] bool covers(const SpaceRequirement& requirement) const;
+  // By stripe. A record of a staging buffer uses at most leasefs_compute_record_cost() of them.
+  [[nodiscard]] std::vector<int64_t> list_unused_bytes(uint32_t stripe_count) const;
   // Uses the space for a write call, which keeps the result until it is buffered.
   Charges charge_call(const SpaceRequirement& requirement);
   // Uses the space for the framing of a new batch, which keeps the result until it is durable.

@@ -55,10 +55,6 @@ class StampLease {
   std::optional<Stamp> take_stamps(Stream& stream, std::span<const WritePiece> pieces);
   // Learns from a call that has its stamps, and does update_lease().
   void record_call(Stream& stream, std::span<const WritePiece> pieces);
-  std::optional<Stamp> take_stamps(std::span<const WritePiece> pieces) {
-    return take_stamps(*default_stream_, pieces);
-  }
-  void record_call(std::span<const WritePiece> pieces) { record_call(*default_stream_, pieces); }
   // Starts a request if `stream` needs one. No call waits for it.
   void update_lease(Stream& stream);
   // Returns the part from `offset` on of the patterns that contain it, because another layout's
@@ -87,7 +83,6 @@ class StampLease {
 
   Layout& layout_;
   std::vector<std::weak_ptr<Stream>> streams_;
-  std::shared_ptr<Stream> default_stream_ = add_stream();
   std::vector<Member> members_;  // Of the last request.
   StampLeaseBounds bounds_;
   Stamp last_stamp_;  // Of a covered call.

@@ -18,6 +18,7 @@ WriteStream::WriteStream(WriteStreamSet& streams) : streams_(streams) {
 }
 
 WriteStream::~WriteStream() {
+  streams_.on_stream_end_(*this);
   std::erase(streams_.streams_, this);
   streams_.last_orphaned_transaction_ =
       std::max(streams_.last_orphaned_transaction_, last_transaction_);
@@ -34,6 +35,22 @@ void WriteStream::begin_call() {
 void WriteStream::finish_call() {
   --running_call_count_;
   if (burst_) burst_->end_time = streams_.runtime_.get_time();
+}
+
+StampLease::Stream& WriteStream::get_lease_stream(StampLease& lease, size_t lane_index) {
+  std::shared_ptr<StampLease::Stream>& stream = lease_streams_[lane_index];
+  if (!stream) stream = lease.add_stream();
+  return *stream;
+}
+
+size_t WriteStream::get_set_size() const {
+  return streams_.streams_.size();
+}
+
+void WriteStream::record_staged_calls(uint64_t call_count, uint64_t byte_count) {
+  begin_call();
+  finish_call();
+  if (on_staged_calls_) on_staged_calls_(call_count, byte_count);
 }
 
 bool WriteStreamSet::has_other_writes_after(const WriteStream& stream, uint64_t number) const {

@@ -3,9 +3,11 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <vector>
 
 #include "client/write/space_grant.h"
+#include "client/write/stamp_lease.h"
 
 namespace leasefs::client {
 
@@ -27,6 +29,15 @@ class WriteStream {
   // 0 if the stream has written nothing.
   [[nodiscard]] uint64_t get_last_transaction() const { return last_transaction_; }
   SpaceForecast& get_space_forecast() { return space_forecast_; }
+  // Each staging buffer of the descriptor has its own. The other write calls use that of lane 0.
+  StampLease::Stream& get_lease_stream(StampLease& lease, size_t lane_index = 0);
+  // The number of descriptors that share the Writer.
+  [[nodiscard]] size_t get_set_size() const;
+
+  using CallObserver = std::function<void(uint64_t call_count, uint64_t byte_count)>;
+  void set_staged_call_observer(CallObserver observer) { on_staged_calls_ = std::move(observer); }
+  // For calls that a drain has found.
+  void record_staged_calls(uint64_t call_count, uint64_t byte_count);
 
  private:
   friend class WriteStreamSet;
@@ -42,12 +53,16 @@ class WriteStream {
   size_t running_call_count_ = 0;
   std::optional<Burst> burst_;
   SpaceForecast space_forecast_;
+  std::map<size_t, std::shared_ptr<StampLease::Stream>> lease_streams_;  // By lane index.
+  CallObserver on_staged_calls_;
 };
 
 // The streams of one Writer.
 class WriteStreamSet {
  public:
-  explicit WriteStreamSet(Runtime& runtime) : runtime_(runtime), sealed_(runtime) {}
+  // `on_stream_end` is invoked at the start of each stream's destructor.
+  WriteStreamSet(Runtime& runtime, std::function<void(const WriteStream&)> on_stream_end)
+      : runtime_(runtime), on_stream_end_(std::move(on_stream_end)), sealed_(runtime) {}
 
   // True if any stream but `stream`, even a destroyed one, has written into a transaction above
   // `number`.
@@ -69,6 +84,7 @@ class WriteStreamSet {
   [[nodiscard]] LocalTime find_last_write_time() const;
 
   Runtime& runtime_;
+  std::function<void(const WriteStream&)> on_stream_end_;
   std::vector<WriteStream*> streams_;
   uint64_t last_orphaned_transaction_ = 0;  // Of the streams that have been destroyed.
   Condition sealed_;

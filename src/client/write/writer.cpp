@@ -7,8 +7,6 @@ namespace {
 
 // A write call copies this much at a time, so that its first batches leave while it goes on.
 constexpr size_t kCopySliceSize = 2 * kMiB;
-// Shorter fragments are copied at once: deferring one costs as much as copying it.
-constexpr size_t kMinDeferredCopySize = 512;
 // An urgent commit splits only a write call that has been running for this long.
 constexpr Duration kMinTimeBeforeSplit = 100ms;
 constexpr size_t kMaxTrackedRangeCount = 128;  // Of Transaction::ranges.
@@ -35,23 +33,9 @@ struct Writer::WriteCall {
   SpaceGrant::Charges space_charges;
   size_t piece_index = 0;
   size_t piece_offset = 0;
-  // Reserved and not yet filled.
-  PayloadCopies copies;
-  absl::InlinedVector<std::shared_ptr<PendingBatch>, 4> batches;
-  size_t slice_size = 0;
+  PayloadSlice slice;
 
   [[nodiscard]] bool is_complete() const { return piece_index == pieces.size(); }
-  void run_copies() const {
-    for (const PayloadCopy& copy : copies) copy.copy_and_checksum();
-  }
-  void finish_slice() {
-    for (const auto& batch : batches) {
-      if (--batch->running_copy_count == 0) batch->changed.notify_all();
-    }
-    batches.clear();
-    copies.clear();
-    slice_size = 0;
-  }
 };
 
 Writer::Writer(Layout& layout, WriteBuffer& buffer, OpenOptions options, Callback on_commit_end)
@@ -62,7 +46,8 @@ Writer::Writer(Layout& layout, WriteBuffer& buffer, OpenOptions options, Callbac
       open_(std::make_shared<Transaction>(Transaction{.number = 1})),
       changed_(layout.get_runtime()),
       commit_ended_(layout.get_runtime()),
-      streams_(layout.get_runtime()),
+      streams_(layout.get_runtime(),
+               [this](const WriteStream& stream) { release_buffers(stream, std::nullopt); }),
       append_mutex_(layout.get_runtime(), 1),
       sender_(layout) {
   if (layout.get_lease()->get_options().commits_by_age) {
@@ -80,7 +65,10 @@ Task<Status> Writer::write(WriteStream& stream, std::span<const WritePiece> piec
 Task<Result<ReservedStamps>> Writer::reserve_stamps(ByteRange range, size_t count) {
   Backoff backoff = layout_.create_backoff();
   std::optional<Stamp> first;
-  while (!layout_.permits(range, pb::IOMODE_WRITE) || !(first = layout_.take_stamps(count))) {
+  while (true) {
+    take_staged_writes();
+    if (layout_.permits(range, pb::IOMODE_WRITE)) first = layout_.take_stamps(count);
+    if (first) break;
     CO_RETURN_IF_ERROR(
         co_await layout_.request_segment(range, kWholeFile, pb::IOMODE_WRITE, backoff));
   }
@@ -179,6 +167,7 @@ Task<Status> Writer::run_call(WriteCall& call) {
 
 // Returns true if `call` has the layout and the stamps that it needs, and may proceed now.
 bool Writer::try_admit_call(WriteCall& call) {
+  take_staged_writes();
   call.lacks_space = false;
   if (pause_count_ > 0 || !layout_.permits(call.range, pb::IOMODE_WRITE)) return false;
   if (resize_canceller_.has_pending_resizes()) return false;
@@ -194,7 +183,11 @@ bool Writer::try_admit_call(WriteCall& call) {
     call.clock_violation_count = reserved != nullptr
                                      ? reserved->clock_violation_count
                                      : layout_.get_lease()->get_clock().get_violation_count();
-    call.merge_floor = get_merge_floor(call);
+    call.merge_floor = find_merge_floor(call.first_stamp->time).value_or(call.first_stamp->time);
+    if (reserved != nullptr) {
+      only_writer_version_.reset();
+      call.merge_floor = call.first_stamp->time;
+    }
   } else {
     only_writer_version_.reset();
   }
@@ -212,7 +205,10 @@ bool Writer::take_stamps(WriteCall& call) {
   }
   const bool may_use_lease =
       !options_.relaxed_ordering && !layout_.is_only_writer() && call.appended_piece == nullptr;
-  if (may_use_lease) call.first_stamp = stamp_lease_.take_stamps(call.pieces);
+  if (may_use_lease) {
+    call.first_stamp =
+        stamp_lease_.take_stamps(call.stream.get_lease_stream(stamp_lease_), call.pieces);
+  }
   call.has_stamp_lease = call.first_stamp.has_value();
   if (!call.has_stamp_lease) call.first_stamp = layout_.take_stamps(call.pieces.size());
   if (!call.first_stamp) return false;
@@ -224,7 +220,9 @@ bool Writer::take_stamps(WriteCall& call) {
   if (options_.relaxed_ordering) {
     layout_.get_lease()->get_clock().raise_leased_stamp_floor(last_stamp.time);
   }
-  if (may_use_lease) stamp_lease_.record_call(call.pieces);
+  if (may_use_lease) {
+    stamp_lease_.record_call(call.stream.get_lease_stream(stamp_lease_), call.pieces);
+  }
   return true;
 }
 
@@ -267,16 +265,16 @@ Task<Status> Writer::admit_call(WriteCall& call) {
   co_return Status();
 }
 
-// Returns the lowest stamp that may be raised to one of `call` without changing which write wins.
-ClusterTime Writer::get_merge_floor(const WriteCall& call) {
-  if (!layout_.is_only_writer() || admitted_call_count_ > 0 || urgent_commit_count_ > 0 ||
-      call.reserved_stamps != nullptr) {
+// Returns the lowest stamp that may be raised to one from `first_stamp` on without changing which
+// write wins, or nullopt if no earlier one may.
+std::optional<ClusterTime> Writer::find_merge_floor(ClusterTime first_stamp) {
+  if (!layout_.is_only_writer() || admitted_call_count_ > 0 || urgent_commit_count_ > 0) {
     only_writer_version_.reset();
-    return call.first_stamp->time;
+    return std::nullopt;
   }
   if (only_writer_version_ != layout_.get_version()) {
     only_writer_version_ = layout_.get_version();
-    only_writer_stamp_ = call.first_stamp->time;
+    only_writer_stamp_ = first_stamp;
   }
   return only_writer_stamp_;
 }
@@ -292,19 +290,17 @@ Task<> Writer::buffer_pieces(WriteCall& call) {
   };
   Runtime& runtime = layout_.get_runtime();
   // A call that a commit splits counts in both transactions.
-  const uint64_t quota_bytes = space_grant_.compute_quota_bytes(call.space_requirement);
-  open_->quota_bytes += quota_bytes;
-  space_grant_.get_quota().add_uncommitted_bytes(quota_bytes);
+  add_quota_bytes(call.space_requirement);
   buffer_.select_file(layout_.get_file_id(), on_file_change_);
   std::optional<LocalTime> split_time;
   while (true) {
     reserve_fragments(call);
-    if (call.slice_size < kMinParallelBytes) {
-      call.run_copies();
+    if (call.slice.get_size() < kMinParallelBytes) {
+      call.slice.run_copies();
     } else {
-      co_await run_in_parallel(runtime, [&call] { call.run_copies(); });
+      co_await run_in_parallel(runtime, [&call] { call.slice.run_copies(); });
     }
-    call.finish_slice();
+    call.slice.finish_copies();
     if (scheduler_) scheduler_->record_write();
     if (call.is_complete()) co_return;
     if (!split_time) split_time = runtime.get_time() + kMinTimeBeforeSplit;
@@ -318,12 +314,19 @@ Task<> Writer::buffer_pieces(WriteCall& call) {
 
 void Writer::reserve_fragments(WriteCall& call) {
   const Striping striping = layout_.get_placement()->get_striping();
-  while (!call.is_complete() && call.slice_size < kCopySliceSize && buffer_.has_room()) {
+  while (!call.is_complete() && call.slice.get_size() < kCopySliceSize && buffer_.has_room()) {
     const WritePiece& piece = call.pieces[call.piece_index];
     const uint64_t offset = piece.offset + call.piece_offset;
     const size_t length = striping.get_length_in_unit(
         offset, std::min(piece.bytes.size() - call.piece_offset, kBatchSize));
-    if (length > 0) reserve_fragment(call, offset, piece.bytes.substr(call.piece_offset, length));
+    if (length > 0) {
+      const ClusterTime stamp = call.first_stamp->advance_by(call.piece_index).time;
+      reserve_fragment(call.slice, {offset, piece.bytes.substr(call.piece_offset, length)}, stamp,
+                       call.merge_floor);
+      call.stream.record_transaction(open_->number);
+      record_range({offset, offset + length}, stamp, call.merge_floor);
+      buffer_.seal_excess_batches();
+    }
     call.piece_offset += length;
     if (call.piece_offset == piece.bytes.size()) {
       ++call.piece_index;
@@ -332,52 +335,48 @@ void Writer::reserve_fragments(WriteCall& call) {
   }
 }
 
-void Writer::reserve_fragment(WriteCall& call, uint64_t offset, std::string_view bytes) {
+// `fragment` lies within one stripe unit.
+void Writer::reserve_fragment(PayloadSlice& slice, WritePiece fragment, ClusterTime stamp,
+                              ClusterTime merge_floor) {
   const Striping striping = layout_.get_placement()->get_striping();
-  const uint32_t stripe = striping.get_stripe(offset);
+  const uint32_t stripe = striping.get_stripe(fragment.offset);
   std::shared_ptr<PendingBatch>& batch = open_->stripes[stripe].partial_batch;
   if (!batch) {
     batch = std::make_shared<PendingBatch>(layout_.get_runtime(), buffer_, [this, stripe] {
       sender_.send_partial_batch(open_, stripe);
     });
     batch->space_charge = space_grant_.charge_batch(stripe);
+    stager_.charge_batch(stripe);
   }
-  batch->space_charge.add_extent(bytes.size());
-  const ClusterTime stamp = call.first_stamp->time + static_cast<ClusterTime>(call.piece_index);
-  const bool starts_unit = offset % striping.stripe_unit == 0;  // No extent may span two units.
-  const size_t previous_copy_count = call.copies.size();
-  batch->builder.add_extent(offset, bytes, stamp, starts_unit ? stamp + 1 : call.merge_floor,
-                            call.copies);
-  if (bytes.size() < kMinDeferredCopySize) {
-    for (; call.copies.size() > previous_copy_count; call.copies.pop_back()) {
-      call.copies.back().copy_and_checksum();
-    }
-  } else {
-    call.slice_size += bytes.size();
-    if (call.batches.empty() || call.batches.back() != batch) {
-      ++batch->running_copy_count;
-      call.batches.push_back(batch);
-    }
-  }
-  call.stream.record_transaction(open_->number);
-  open_->written_range = open_->written_range.get_hull({offset, offset + bytes.size()});
-  open_->ranges.add_range({offset, offset + bytes.size()});
+  batch->space_charge.add_extent(fragment.bytes.size());
+  // No extent may span two units.
+  const bool starts_unit = fragment.offset % striping.stripe_unit == 0;
+  slice.add_extent(batch, fragment, stamp, starts_unit ? stamp + 1 : merge_floor);
+  if (batch->builder.is_full()) sender_.send_partial_batch(open_, stripe);
+}
+
+void Writer::record_range(ByteRange range, ClusterTime stamp, ClusterTime merge_floor) {
+  open_->written_range = open_->written_range.get_hull(range);
+  open_->ranges.add_range(range);
   // The slack amortizes the cost of a reduction.
   if (open_->ranges.get_ranges().size() >= 2 * kMaxTrackedRangeCount) {
     open_->ranges.fill_shortest_gaps(kMaxTrackedRangeCount);
   }
-  if (layout_.get_lease()->get_options().marks_lost_writes) {
-    std::deque<LostWrite>& writes = open_->writes;
-    // From `merge_floor` on, no other write lies between two stamps.
-    if (!writes.empty() && writes.back().range.end == offset &&
-        writes.back().stamp >= call.merge_floor && writes.back().stamp <= stamp) {
-      writes.back().range.end += bytes.size();
-    } else {
-      writes.push_back({{offset, offset + bytes.size()}, stamp});
-    }
+  if (!layout_.get_lease()->get_options().marks_lost_writes) return;
+  std::deque<LostWrite>& writes = open_->writes;
+  // From `merge_floor` on, no other write lies between two stamps.
+  if (!writes.empty() && writes.back().range.end == range.offset &&
+      writes.back().stamp >= merge_floor && writes.back().stamp <= stamp) {
+    writes.back().range.end = range.end;
+  } else {
+    writes.push_back({range, stamp});
   }
-  if (batch->builder.is_full()) sender_.send_partial_batch(open_, stripe);
-  buffer_.seal_excess_batches();
+}
+
+void Writer::add_quota_bytes(const SpaceRequirement& requirement) {
+  const uint64_t quota_bytes = space_grant_.compute_quota_bytes(requirement);
+  open_->quota_bytes += quota_bytes;
+  space_grant_.get_quota().add_uncommitted_bytes(quota_bytes);
 }
 
 void Writer::send_partial_batches() {
@@ -385,16 +384,19 @@ void Writer::send_partial_batches() {
 }
 
 ByteRange Writer::get_uncommitted_range() const {
+  take_staged_writes();
   return open_->written_range.get_hull(committing_ ? committing_->written_range : ByteRange{});
 }
 
 RangeSet Writer::get_uncommitted_ranges() const {
+  take_staged_writes();
   RangeSet ranges = committing_ ? committing_->ranges : RangeSet();
   for (const ByteRange range : open_->ranges.get_ranges()) ranges.add_range(range);
   return ranges;
 }
 
 std::vector<LostWrite> Writer::list_uncommitted_writes() const {
+  take_staged_writes();
   std::vector<LostWrite> writes;
   if (committing_) writes.assign(committing_->writes.begin(), committing_->writes.end());
   writes.insert(writes.end(), open_->writes.begin(), open_->writes.end());

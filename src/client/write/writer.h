@@ -1,6 +1,7 @@
 // The write path of one layout: stamps write calls, packs them into transactions and commits those.
 #pragma once
 
+#include "client/staging/stager.h"
 #include "client/write/batch_sender.h"
 #include "client/write/commit_scheduler.h"
 #include "client/write/resize_canceller.h"
@@ -11,7 +12,8 @@ namespace leasefs::client {
 
 // The descriptors that share the layout each have a WriteStream.
 // Writes that are uncommitted when the layout ends are lost, and every later commit() fails.
-class Writer {
+// Every function that reports writes first takes them from the staging buffers.
+class Writer final : private Stager::Target {
  public:
   enum class CommitMode {
     kNormal,  // Waits for the write calls in progress, so that each is in one transaction.
@@ -24,7 +26,10 @@ class Writer {
   // Keeps new write calls waiting while it exists.
   class [[nodiscard]] Pause {
    public:
-    explicit Pause(Writer& writer) : writer_(writer) { ++writer_.pause_count_; }
+    explicit Pause(Writer& writer) : writer_(writer) {
+      writer_.take_staged_writes();
+      ++writer_.pause_count_;
+    }
     Pause(const Pause&) = delete;
     Pause& operator=(const Pause&) = delete;
     ~Pause() {
@@ -41,6 +46,18 @@ class Writer {
   // `range` is the hull of `pieces`, and is not empty.
   Task<Status> write(WriteStream& stream, std::span<const WritePiece> pieces, ByteRange range,
                      LocalTime* return_time);
+  // As File's functions.
+  Task<std::shared_ptr<StagingBuffer>> authorize_buffer(WriteStream& stream,
+                                                        const StagingRequest& request);
+  void release_buffers(const WriteStream& stream, std::optional<size_t> lane_index) {
+    stager_.release_buffers(stream, lane_index);
+  }
+  // Afterwards no write takes effect before the current callback ends.
+  void take_staged_writes() const { stager_.revoke_authorization(); }
+  // `observer` gets the records of each drain.
+  void set_record_observer(std::function<void(std::span<const StagedRecord>)> observer) {
+    on_staged_records_ = std::move(observer);
+  }
   Task<Result<ReservedStamps>> reserve_stamps(ByteRange range, size_t count);
   Task<Status> write_with_stamps(WriteStream& stream, std::span<const WritePiece> pieces,
                                  ByteRange range, ReservedStamps stamps);
@@ -57,10 +74,16 @@ class Writer {
   // Returns once any later write outranks the calls that have their stamps.
   Task<> wait_for_last_stamp();
   // Not before the time at which the last call took its stamps, although a leased stamp may be.
-  [[nodiscard]] Stamp get_last_stamp() const { return last_call_time_; }
+  [[nodiscard]] Stamp get_last_stamp() const {
+    take_staged_writes();
+    return last_call_time_;
+  }
   WriteStreamSet& get_streams() { return streams_; }
   StampLease& get_stamp_lease() { return stamp_lease_; }
-  ResizeCanceller& get_resize_canceller() { return resize_canceller_; }
+  ResizeCanceller& get_resize_canceller() {
+    take_staged_writes();
+    return resize_canceller_;
+  }
   SpaceGrant& get_space_grant() { return space_grant_; }
   // Must be called before the only-writer status is returned: the order of the uncommitted writes
   // depends on the clock from then on.
@@ -74,17 +97,23 @@ class Writer {
   [[nodiscard]] std::vector<LostWrite> list_uncommitted_writes() const;
   // These two also count lost writes.
   [[nodiscard]] bool has_uncommitted_writes(const WriteStream& stream) const {
+    take_staged_writes();
     return stream.get_last_transaction() > get_committed_number();
   }
   [[nodiscard]] bool has_foreign_writes(const WriteStream& stream) const {
+    take_staged_writes();
     return streams_.has_other_writes_after(stream, get_committed_number());
   }
   // True if the next commit_stream() needs a request that has not been sent.
   [[nodiscard]] bool has_unsealed_writes(const WriteStream& stream) const {
+    take_staged_writes();
     return stream.get_last_transaction() == open_->number;
   }
   // True if the next commit() will send a new request.
-  [[nodiscard]] bool has_unsealed_writes() const { return !open_->stripes.empty(); }
+  [[nodiscard]] bool has_unsealed_writes() const {
+    take_staged_writes();
+    return !open_->stripes.empty();
+  }
   // While this is true, writes may still be saved although the layout has ended.
   [[nodiscard]] bool is_commit_running() const { return is_commit_running_; }
   // Must be called after the placement has changed or the layout has ended.
@@ -98,10 +127,13 @@ class Writer {
   Task<Status> admit_call(WriteCall& call);
   bool has_space(WriteCall& call);
   bool take_stamps(WriteCall& call);
-  [[nodiscard]] ClusterTime get_merge_floor(const WriteCall& call);
+  [[nodiscard]] std::optional<ClusterTime> find_merge_floor(ClusterTime first_stamp);
   Task<> buffer_pieces(WriteCall& call);
   void reserve_fragments(WriteCall& call);
-  void reserve_fragment(WriteCall& call, uint64_t offset, std::string_view bytes);
+  void reserve_fragment(PayloadSlice& slice, WritePiece fragment, ClusterTime stamp,
+                        ClusterTime merge_floor);
+  void record_range(ByteRange range, ClusterTime stamp, ClusterTime merge_floor);
+  void add_quota_bytes(const SpaceRequirement& requirement);
   void send_partial_batches();
   [[nodiscard]] uint64_t get_committed_number() const {
     return (committing_ ? committing_ : open_)->number - 1;
@@ -116,6 +148,12 @@ class Writer {
   [[nodiscard]] bool may_wait_for_space() const;
   [[nodiscard]] bool must_append_yield() const;
   [[nodiscard]] Status describe_loss() const;
+
+  [[nodiscard]] bool may_stage() const override;
+  void record_stream(WriteStream& stream) override { stream.record_transaction(open_->number); }
+  std::vector<PayloadSlice> add_records(std::span<const StagedRecord> records,
+                                        const DrainStamps& stamps) override;
+  void finish_drain() override;
 
   Layout& layout_;
   WriteBuffer& buffer_;
@@ -150,6 +188,9 @@ class Writer {
   Semaphore append_mutex_;
   BatchSender sender_;
   std::optional<CommitScheduler> scheduler_;  // With SessionOptions::commits_by_age.
+  std::function<void(std::span<const StagedRecord>)> on_staged_records_;
+  // Last, because its copies must end before their batches do.
+  mutable Stager stager_{layout_, buffer_, space_grant_, stamp_lease_, *this};
 };
 
 }  // namespace leasefs::client

@@ -31,6 +31,7 @@ bool Writer::may_wait_for_space() const {
 }
 
 Task<> Writer::wait_for_last_stamp() {
+  take_staged_writes();
   return layout_.get_lease()->get_clock().wait_until_passed(last_stamp_);
 }
 
@@ -46,10 +47,13 @@ Task<Status> Writer::commit(CommitMode mode) {
 }
 
 Task<Status> Writer::commit_stream(WriteStream& stream, CommitTiming timing) {
+  take_staged_writes();
   const uint64_t number = stream.get_last_transaction();
   if (timing == CommitTiming::kWithOtherDescriptors) {
-    co_await streams_.wait_for_other_streams(
-        stream, [&] { return number < open_->number || !layout_.get_status(); });
+    co_await streams_.wait_for_other_streams(stream, [&] {
+      stager_.drain_if_possible();  // Shows which streams are still writing.
+      return number < open_->number || !layout_.get_status();
+    });
   }
   co_return co_await commit_transactions(number, CommitMode::kNormal);
 }

@@ -156,14 +156,14 @@ void CrashWatchdog::stop_process() {
   watchdog_id_ = 0;
 }
 
-ssize_t CrashWatchdog::read_request(int device, void* buffer, size_t size) {
+ssize_t CrashWatchdog::read_request(int device, std::span<char> buffer, std::span<char> overflow) {
   thread_local const SlotReference slot(*state_);
   fuse_in_header& header = slot.get_header();
-  const std::array parts = {
-      iovec{&header, sizeof(header)},
-      iovec{static_cast<char*>(buffer) + sizeof(header), size - sizeof(header)}};
+  const std::array parts = {iovec{&header, sizeof(header)},
+                            iovec{buffer.data() + sizeof(header), buffer.size() - sizeof(header)},
+                            iovec{overflow.data(), overflow.size()}};
   const ssize_t byte_count = readv(device, parts.data(), parts.size());
-  if (byte_count > 0) std::memcpy(buffer, &header, sizeof(header));
+  if (byte_count > 0) std::memcpy(buffer.data(), &header, sizeof(header));
   return byte_count;
 }
 

@@ -15,6 +15,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <span>
 
 #include "common/result.h"
 #include "common/units.h"
@@ -46,9 +47,9 @@ class CrashWatchdog {
   // Call it with the st_dev of the mount, after start_process() and before the first request.
   void set_mount_device(dev_t mount_device);
 
-  // Like read(), but the kernel also stores the request's id where the watchdog finds it, so that
+  // Like readv(), but the kernel also stores the request's id where the watchdog finds it, so that
   // no kill can separate the two steps. Thread-safe.
-  ssize_t read_request(int device, void* buffer, size_t size);
+  ssize_t read_request(int device, std::span<char> buffer, std::span<char> overflow);
 
  private:
   struct SharedState;

@@ -48,7 +48,14 @@ Status append_bytes(const Request& request, FuseHandle& handle, DirectWrite& wri
 Status write_in_place(const Request& request, FuseHandle& handle, DirectWrite& write) {
   handle.inode->append_tracker.end_call();
   const client::WritePiece& piece = write.piece;
-  RETURN_IF_ERROR(request.run_task(handle.file->write({&piece, 1}, &write.reply_time)));
+  client::Context& context = request.get_file_system().context;
+  client::StagingLanes::Call call(*handle.file, write.caller, piece);
+  const bool is_prepared = call.prepare_record();
+  if (is_prepared) RETURN_IF_ERROR(ActiveRequest::get_current().begin_effect());
+  if (!is_prepared || !context.publish_record(call)) {
+    RETURN_IF_ERROR(request.run_task(call.write_piece()));
+  }
+  write.reply_time = call.get_return_time();
   handle.inode->kernel_size.record_write({piece.offset, piece.offset + piece.bytes.size()});
   return {};
 }
@@ -115,7 +122,7 @@ Status write_directly(const Request& request, FuseHandle& handle, DirectWrite& w
   handle.is_flushed = false;
   RETURN_IF_ERROR(check_stores(handle));
   OpenInode& inode = *handle.inode;
-  inode.may_be_modified = true;
+  if (!inode.may_be_modified) inode.may_be_modified = true;  // All ranks read its cache line.
   const ByteRange range{write.piece.offset, write.piece.offset + write.piece.bytes.size()};
   if (inode.has_cached_pages) inode.page_digests.record_direct_write(range);
   RETURN_IF_ERROR(place_write(request, handle, write));

@@ -8,6 +8,7 @@
 #include "fuse/guards/unchecked_writers.h"
 #include "fuse/operations/direct_write.h"
 #include "fuse/operations/operations.h"
+#include "fuse/requests/request_buffer.h"
 #include "fuse/size/size_update.h"
 
 namespace leasefs::fuse {
@@ -82,10 +83,11 @@ Status read_file(const Request& request, fuse_ino_t /*inode*/, size_t size, off_
   return status;
 }
 
-Status write_file(const Request& request, fuse_ino_t /*inode*/, const char* data, size_t size,
+Status write_file(const Request& request, fuse_ino_t /*inode*/, const char* /*data*/, size_t size,
                   off_t offset, fuse_file_info* info) {
   FuseHandle& handle = get_handle(info);
-  DirectWrite write{.piece = {static_cast<uint64_t>(offset), {data, size}},
+  const RequestBuffer& buffer = RequestBuffer::get_current();
+  DirectWrite write{.piece = {static_cast<uint64_t>(offset), buffer.get_payload()},
                     .flags = info->flags,
                     .caller = absl::HashOf(request.get_thread_id(), info->lock_owner),
                     .may_append = true};

@@ -107,22 +107,24 @@ int reply_with_body(fuse_req_t request, const Body& body) {
 
 }  // namespace
 
-size_t get_max_request_size() {
-  return (kMaxRequestPageCount + 1) * get_page_size();
-}
-
-int receive_request(FileSystem& file_system, std::span<char> buffer) {
+tl::expected<std::span<char>, int> receive_request(FileSystem& file_system, RequestBuffer& buffer,
+                                                   LocalTime now) {
   fuse_session* session = file_system.kernel_session;
-  const ssize_t size = file_system.crash_watchdog.read_request(fuse_session_fd(session),
-                                                               buffer.data(), buffer.size());
+  const auto [first_part, second_part] = buffer.prepare_read(now);
+  const ssize_t size =
+      file_system.crash_watchdog.read_request(fuse_session_fd(session), first_part, second_part);
   const int error_number = errno;
+  std::span<char> message;
   if (size > 0) {
-    file_system.unreleased_handles.record_release(session,
-                                                  {buffer.data(), static_cast<size_t>(size)});
+    message = buffer.finish_read(size, now);
+    file_system.unreleased_handles.record_release(session, {message.data(), message.size()});
   }
-  if (fuse_session_exited(session) != 0 || (size < 0 && error_number == ENODEV)) return 0;
+  if (fuse_session_exited(session) != 0 || (size < 0 && error_number == ENODEV)) {
+    return std::span<char>();
+  }
   // ENOENT means that a signal has ended the request.
-  return size >= 0 ? static_cast<int>(size) : -(error_number == ENOENT ? EINTR : error_number);
+  if (size < 0) return tl::unexpected(error_number == ENOENT ? EINTR : error_number);
+  return message;
 }
 
 void process_request(FileSystem& file_system, std::span<char> message) {

@@ -7,14 +7,15 @@
 
 #include <span>
 
+#include "fuse/requests/request_buffer.h"
+
 namespace leasefs::fuse {
 
 struct FileSystem;
 
-// The size of a buffer that holds any request.
-size_t get_max_request_size();
-// Returns the size of the request, 0 once the session has ended, or a negative error number.
-int receive_request(FileSystem& file_system, std::span<char> buffer);
+// Returns the request, an empty one once the session has ended, or an error number.
+tl::expected<std::span<char>, int> receive_request(FileSystem& file_system, RequestBuffer& buffer,
+                                                   LocalTime now);
 // Runs the handler of `message`, which it may modify.
 void process_request(FileSystem& file_system, std::span<char> message);
 

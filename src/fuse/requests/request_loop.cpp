@@ -76,6 +76,7 @@ void RequestLoop::reply_write_at(fuse_req_t request, size_t byte_count, LocalTim
   // The caller becomes a reader when its handler returns, and then sees this entry.
   const MutexLock lock(mutex_);
   deferred_replies_.emplace(time, WriteReply{request, byte_count});
+  next_reply_time_ = deferred_replies_.begin()->first;
 }
 
 bool RequestLoop::start_job(std::function<void()> job) {
@@ -96,18 +97,17 @@ bool RequestLoop::start_job(std::function<void()> job) {
 
 void RequestLoop::run_worker() {
   prctl(PR_SET_TIMERSLACK, 1);  // The default of 50 us is as long as most deferrals.
-  // Uninitialized, so that only the pages in use take memory.
-  const auto memory = std::make_unique_for_overwrite<char[]>(get_max_request_size());
-  const std::span buffer(memory.get(), get_max_request_size());
+  RequestBuffer buffer(large_write_time_);
   std::optional<LocalTime> busy_since;
   LocalTime busy_poll_end;
   LocalTime contention_end;
   while (true) {
-    send_due_replies();
-    const int size = receive_request(file_system_, buffer);
-    if (size == -EAGAIN || size == -EINTR) {
+    const LocalTime now = runtime_.get_time();
+    send_due_replies(now);
+    const auto message = receive_request(file_system_, buffer, now);
+    if (!message && (message.error() == EAGAIN || message.error() == EINTR)) {
       busy_since.reset();
-      if (const LocalTime now = runtime_.get_time(); now < busy_poll_end && now >= contention_end) {
+      if (now < busy_poll_end && now >= contention_end) {
         std::this_thread::yield();
         const LocalTime resume_time = runtime_.get_time();
         if (resume_time - now > kContendedYieldDuration) {
@@ -115,14 +115,14 @@ void RequestLoop::run_worker() {
         }
         continue;
       }
+      buffer.release_unused_memory();
       if (wait_for_work()) continue;
       break;
     }
-    if (size <= 0) {
-      stop(size == 0 ? Status() : make_system_error(-size, "read from /dev/fuse"));
+    if (!message || message->empty()) {
+      stop(message ? Status() : make_system_error(message.error(), "read from /dev/fuse"));
       break;
     }
-    const LocalTime now = runtime_.get_time();
     if (!busy_since) {
       busy_since = now;
     } else if (now - *busy_since >= kBacklogDuration) {
@@ -130,7 +130,7 @@ void RequestLoop::run_worker() {
       const MutexLock lock(mutex_);
       if (polling_count_ == 0) add_reader();
     }
-    if (!serve_request(buffer.first(size))) {
+    if (!serve_request(*message)) {
       busy_poll_end = now + kBusyPollDuration;
     } else {
       busy_since.reset();
@@ -152,6 +152,7 @@ bool RequestLoop::serve_request(std::span<char> message) {
   Callback on_blocking = [&] {
     if (std::exchange(has_blocked, true)) return;
     release_reader_role();
+    RequestBuffer::get_current().release_unused_memory();
     interrupt_monitor_.add_blocked_request(request);
   };
   set_blocking_hook(&on_blocking);
@@ -162,11 +163,13 @@ bool RequestLoop::serve_request(std::span<char> message) {
   return has_blocked;
 }
 
-void RequestLoop::send_due_replies() {
-  while (true) {
+void RequestLoop::send_due_replies(LocalTime now) {
+  while (next_reply_time_.load(std::memory_order_relaxed) <= now) {
     MutexLock lock(mutex_);
-    if (deferred_replies_.empty() || deferred_replies_.begin()->first > runtime_.get_time()) return;
+    if (deferred_replies_.empty() || deferred_replies_.begin()->first > now) return;
     const WriteReply reply = deferred_replies_.extract(deferred_replies_.begin()).mapped();
+    next_reply_time_ =
+        deferred_replies_.empty() ? LocalTime::max() : deferred_replies_.begin()->first;
     lock.unlock();
     fuse_reply_write(reply.request, reply.byte_count);
   }

@@ -3,6 +3,7 @@
 
 #include <fuse_lowlevel.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <map>
@@ -45,7 +46,7 @@ class RequestLoop {
   void record_thread_exit();
   // Returns true if the handler has blocked, so that the calling thread is no reader.
   bool serve_request(std::span<char> message);
-  void send_due_replies();
+  void send_due_replies(LocalTime now);
   // Returns false if the calling thread, which is then no reader, should exit.
   bool wait_for_work();
   void release_reader_role();
@@ -57,6 +58,10 @@ class RequestLoop {
   const Runtime& runtime_;
   InterruptMonitor& interrupt_monitor_;
   system::FileDescriptor stop_event_;
+
+  std::atomic<LocalTime> large_write_time_{LocalTime()};  // See RequestBuffer.
+  // The first key of `deferred_replies_`, so that a request without a due reply takes no lock.
+  std::atomic<LocalTime> next_reply_time_{LocalTime::max()};
 
   Mutex mutex_;
   std::multimap<LocalTime, WriteReply> deferred_replies_ ABSL_GUARDED_BY(mutex_);

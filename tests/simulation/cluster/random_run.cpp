@@ -137,6 +137,9 @@ class RandomRun {
     cluster_.get_session_options().marks_lost_writes = are_clients_mounts;
     cluster_.get_session_options().data_cache_bytes = are_clients_mounts ? 32 * kKiB : 0;
     recorder_.marks_lost_writes = are_clients_mounts;
+    recorder_.draw_publication_delay = [this] {
+      return random_.draw_duration({0s, random_.draw_value<Duration>({0s, 10us, 1ms, 80ms})});
+    };
     cluster_.get_monitor().observe_replies<pb::GetSpace>(
         [this](auto&, const auto&, const pb::GetSpace::Reply& reply, auto&) {
           if (!reply.has_grant()) cluster_.get_report().increment_counter("space grants delayed");

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/staging/staging_lanes.h"
+
 namespace leasefs::simulation {
 namespace {
 
@@ -102,11 +104,31 @@ Task<Status> RecordedFile::write_pieces(std::vector<Write> writes) {
     pieces.push_back({write.offset, write.bytes});
   }
   const SimulatedTime start_time = recorder_->get_time();
-  CO_RETURN_IF_ERROR(co_await file_->write(pieces));
+  CO_RETURN_IF_ERROR(co_await (pieces.size() == 1 && is_writable_ ? write_piece(pieces[0])
+                                                                  : file_->write(pieces)));
   const Tick end = end_call(call);
   for (Mutation* mutation : mutations) {
     mutation->call.end = end;
     mutation->is_atomic = recorder_->get_time() - start_time < kMaxAtomicWriteDuration;
+  }
+  co_return {};
+}
+
+// As a thread of a mount or of the library does.
+Task<Status> RecordedFile::write_piece(client::WritePiece piece) {
+  Runtime& runtime = file_->get_staging_lanes()->get_runtime();
+  client::StagingLanes::Call call(*file_, /*caller_id=*/1, piece);
+  const bool is_prepared = call.prepare_record();
+  if (is_prepared && recorder_->draw_publication_delay) {
+    co_await sleep_for(runtime, recorder_->draw_publication_delay());
+  }
+  if (is_prepared && call.publish_record()) {
+    if (Callback request = call.take_drain_request()) runtime.post(std::move(request));
+  } else {
+    CO_RETURN_IF_ERROR(co_await call.write_piece());
+  }
+  while (runtime.get_time() < call.get_return_time()) {
+    co_await sleep_for(runtime, call.get_return_time() - runtime.get_time());
   }
   co_return {};
 }

@@ -22,6 +22,8 @@ class Recorder {
   }
 
   bool marks_lost_writes = false;  // As in the sessions' options.
+  // If set, a write call stops for that long between copying its record and publishing it.
+  std::function<Duration()> draw_publication_delay;
 
  private:
   const Simulator& simulator_;
@@ -69,6 +71,7 @@ class RecordedFile {
   RecordedFile(RecordedSession session, FileHistory& history, std::shared_ptr<client::File> file)
       : recorder_(&session.recorder), history_(&history), file_(std::move(file)) {}
 
+  Task<Status> write_piece(client::WritePiece piece);
   Call start_call(std::string_view description);
   Tick end_call(const Call& call);
   Task<Status> record_commit(const char* name, Task<Status> task);
