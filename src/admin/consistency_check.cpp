@@ -99,10 +99,12 @@ class ReplicaComparison {
     for (uint32_t stripe = 0; stripe < std::min<size_t>(placement.stripes.size(), versions.size());
          ++stripe) {
       if (versions[stripe] == 0) continue;
+      std::set<uint32_t> shard_indexes;
       uint32_t usable_count = 0;
       for (const auto& [server_id, state, shard_index] : placement.stripes[stripe].replicas) {
         if (state != pb::REPLICA_IN_SYNC || !servers_[server_id].is_up()) continue;
         ++usable_count;
+        shard_indexes.insert(shard_index);
         add_inspection({&layout, &problems, stripe, server_id});
       }
       replica_count += usable_count;
@@ -112,6 +114,11 @@ class ReplicaComparison {
         for (const auto& [server_id, state, shard_index] : placement.stripes[stripe].replicas) {
           if (servers_[server_id].is_up()) add_inspection({&layout, &problems, stripe, server_id});
         }
+      } else if (const RedundancyScheme scheme = placement.scheme; scheme.is_erasure_coded()) {
+        if (shard_indexes.size() == scheme.get_replica_count()) continue;
+        problems.push_back(
+            fmt::format("stripe {}: {} of {} shards are in sync and up; reads need {}", stripe,
+                        shard_indexes.size(), scheme.get_replica_count(), scheme.data_shard_count));
       } else if (usable_count < layout.mirror_count()) {
         problems.push_back(fmt::format("stripe {}: {} of {} replicas are in sync and up", stripe,
                                        usable_count, layout.mirror_count()));

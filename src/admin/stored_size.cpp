@@ -1,5 +1,7 @@
 #include "admin/stored_size.h"
 
+#include <set>
+
 #include "protocol/placement.h"
 
 namespace leasefs::admin {
@@ -20,22 +22,30 @@ Result<uint64_t> StoredSizeReader::read_stored_bytes(FileId file_id) {
   if (has_error(layout, ErrorCode::kNotFound) || has_error(layout, ErrorCode::kStaleFile)) return 0;
   RETURN_IF_ERROR(layout);
   ASSIGN_OR_RETURN(const Placement placement, decode_placement(layout->placement()));
+  const uint32_t source_count = placement.scheme.data_shard_count;
   const auto& versions = layout->view().stripe_versions();
   std::vector<AdminClient::DataServerCall<pb::InspectReplica>> calls;
   for (int stripe = 0; stripe < std::min<int>(placement.stripes.size(), versions.size());
        ++stripe) {
     if (versions[stripe] == 0) continue;
-    const auto& replicas = placement.stripes[stripe].replicas;
-    const auto* source = std::ranges::find_if(replicas, [this](const ReplicaPlacement& replica) {
-      return replica.state == pb::REPLICA_IN_SYNC && addresses_.contains(replica.server_id);
-    });
-    if (source == replicas.end()) {
+    std::set<uint32_t> shard_indexes;
+    for (const auto& [server_id, state, shard_index] : placement.stripes[stripe].replicas) {
+      if (shard_indexes.size() == source_count || state != pb::REPLICA_IN_SYNC ||
+          !addresses_.contains(server_id) || !shard_indexes.insert(shard_index).second) {
+        continue;
+      }
+      auto& call = calls.emplace_back();
+      call.address = addresses_.at(server_id);
+      call.request.set_file_id(file_id);
+      call.request.set_stripe(stripe);
+    }
+    if (shard_indexes.empty()) {
       return make_error(ErrorCode::kIo, "stripe {} has no replica that is in sync and up", stripe);
     }
-    auto& call = calls.emplace_back();
-    call.address = addresses_.at(source->server_id);
-    call.request.set_file_id(file_id);
-    call.request.set_stripe(stripe);
+    if (shard_indexes.size() < source_count) {
+      return make_error(ErrorCode::kIo, "stripe {} has {} of the {} needed shards in sync and up",
+                        stripe, shard_indexes.size(), source_count);
+    }
   }
   uint64_t stored_bytes = 0;
   for (const auto& response :

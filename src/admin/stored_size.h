@@ -10,8 +10,8 @@ class StoredSizeReader {
  public:
   static Result<StoredSizeReader> create(AdminClient& admin_client);
 
-  // Sums the logs of one replica per stripe, with their framing and garbage. Returns 0 for a file
-  // that no longer exists, and fails if a stripe with data has no replica that is in sync and up.
+  // Sums the logs of one mirror or k shards per stripe, with their framing and garbage. Returns 0
+  // for a file that no longer exists, and fails if a stripe with data has fewer in sync and up.
   Result<uint64_t> read_stored_bytes(FileId file_id);
 
  private:

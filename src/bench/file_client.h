@@ -40,6 +40,8 @@ class FileClient {
   virtual Status rename_file(const std::string& source, const std::string& target) = 0;
   virtual Status remove_file(const std::string& path) = 0;
   virtual Status make_directory(const std::string& path) = 0;
+  // `text` is a value of kStripingAttribute.
+  virtual Status set_striping(const std::string& path, const std::string& text) = 0;
   virtual Status remove_directory(const std::string& path) = 0;
 };
 

@@ -38,12 +38,20 @@ std::string describe_ranks(std::string_view holder, RankRange ranks) {
 }
 
 // The controller creates `directory` unless it exists, and then also removes it if it ends empty.
-Status run_in_directory(Rank& rank, const std::string& directory, const RankProgram& program) {
+Status run_in_directory(Rank& rank, const std::string& directory, const std::string& erasure_coding,
+                        const RankProgram& program) {
   rank.begin_phase(kUntimedPhase);
   bool owns_directory = false;
   if (rank.get_role() == RankRole::kController) {
     const Status creation = rank.get_client().make_directory(directory);
-    if (!has_error(creation, ErrorCode::kExists)) RETURN_IF_ERROR(creation);
+    if (!erasure_coding.empty() || !has_error(creation, ErrorCode::kExists))
+      RETURN_IF_ERROR(creation);
+    if (!erasure_coding.empty()) {
+      const Status change =
+          rank.get_client().set_striping(directory, "erasure_coding=" + erasure_coding);
+      if (!change) std::ignore = rank.get_client().remove_directory(directory);
+      RETURN_IF_ERROR(change);
+    }
     owns_directory = creation.has_value();
   }
   rank.begin_phase(kUntimedPhase);
@@ -110,7 +118,7 @@ uint32_t Job::get_clients_per_process() const {
 Result<Json> Job::run_program(const RankProgram& program,
                               const std::function<Json(const RunRecord&)>& summarize) {
   const RankProgram outer_program = [&](Rank& rank) {
-    return run_in_directory(rank, get_directory(), program);
+    return run_in_directory(rank, get_directory(), options_.erasure_coding, program);
   };
   const Status status = start_workers(outer_program).and_then([this] { return run_barriers(); });
   if (!status) abort_run(status.error());

@@ -16,6 +16,7 @@ struct JobOptions {
   std::optional<uint64_t> seed;      // Absent: random.
   FileContent::Stream data_file;     // Null: incompressible bytes.
   std::string directory;             // Empty: "/bench-<seed>".
+  std::string erasure_coding;        // "K+M" for that directory, which must then be new; or empty.
 
   std::optional<RankRange> local_ranks;  // Absent: all writers.
   std::string coordinator_address;

@@ -1,4 +1,5 @@
 #include "bench/file_client.h"
+#include "protocol/system_attributes.h"
 
 namespace leasefs::bench {
 namespace {
@@ -51,6 +52,10 @@ class LibraryClient final : public FileClient {
   }
   Status make_directory(const std::string& path) override {
     return session_->make_directory(admin::make_cluster_path(path), 0755);
+  }
+  Status set_striping(const std::string& path, const std::string& text) override {
+    return session_->set_extended_attribute(admin::make_cluster_path(path), kStripingAttribute,
+                                            text);
   }
   Status remove_directory(const std::string& path) override {
     return session_->remove_entry(admin::make_cluster_path(path), /*is_directory=*/true);

@@ -1,11 +1,13 @@
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <cstdio>
 
 #include "bench/file_client.h"
+#include "protocol/system_attributes.h"
 
 namespace leasefs::bench {
 namespace {
@@ -112,6 +114,12 @@ class PosixClient final : public FileClient {
   Status make_directory(const std::string& path) override {
     const std::string full_path = resolve_path(path);
     return check_system_call(::mkdir(full_path.c_str(), 0755), "mkdir", full_path);
+  }
+  Status set_striping(const std::string& path, const std::string& text) override {
+    const std::string full_path = resolve_path(path);
+    return check_system_call(
+        ::setxattr(full_path.c_str(), kStripingAttribute, text.data(), text.size(), 0), "setxattr",
+        full_path);
   }
   Status remove_directory(const std::string& path) override {
     const std::string full_path = resolve_path(path);

@@ -10,6 +10,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cluster/local_cluster.h"
+#include "protocol/redundancy_scheme.h"
 
 namespace leasefs::cli {
 namespace {
@@ -169,6 +170,13 @@ void add_checkpoint_command(CLI::App& group) {
   command.add_option("--data-file", options.data_file_path,
                      "Write repetitions of this file instead of incompressible bytes");
   add_count_option(command, "--files", options.file_count, "Shared files");
+  command
+      .add_option("--erasure-coding", flags.job.erasure_coding,
+                  "K+M data and parity shards, as in 8+2; --directory must be new")
+      ->check([](const std::string& text) {
+        const Result<RedundancyScheme> scheme = parse_erasure_coding(text);
+        return scheme ? std::string() : scheme.error().message;
+      });
   add_pattern_option(command, "--pattern", options.pattern,
                      {"segmented", "strided", "grid", "mesh"}, "Decomposition of the writers");
   add_pattern_option(command, "--read-pattern", options.read_pattern, {"contiguous", "strided"},

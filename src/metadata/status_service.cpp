@@ -101,35 +101,43 @@ StatusService::DrainDependencies StatusService::find_drain_dependencies() const 
        file_id = file_ids.find_next(file_id)) {
     const auto stripes = state.files.at(file_id).placement.stripes.get_explicit_stripes();
     stripe_count += stripes.size() + 1;
-    for (const auto& entry : stripes) add_drain_dependencies(file_id, entry.value, dependencies);
+    for (const auto& entry : stripes)
+      add_drain_dependencies(state.files.at(file_id), entry.value, dependencies);
   }
   dependencies.is_complete = file_id == 0;
   return dependencies;
 }
 
-bool StatusService::has_unstalled_target(const StripePlacement& stripe) const {
+bool StatusService::has_unstalled_target(RedundancyScheme scheme,
+                                         const StripePlacement& stripe) const {
   const auto is_draining = [&](ServerId id) { return term_.state.get_server(id).is_draining(); };
+  FullSetBuilder staying(scheme);
+  for (const auto& [id, state, shard_index] : stripe.replicas) {
+    if (state != pb::REPLICA_IN_SYNC || is_draining(id)) continue;
+    staying.add_replica(shard_index, servers_.get_server(id).domain_index);
+  }
   return std::ranges::any_of(servers_.get_servers(), [&](const RegisteredServer& server) {
-    const auto occupies_domain = [&](const ReplicaPlacement& replica) {
-      return replica.state == pb::REPLICA_IN_SYNC && !is_draining(replica.server_id) &&
-             servers_.get_server(replica.server_id).domain_index == server.domain_index;
-    };
+    const ReplicaPlacement* replica = find_replica(stripe, server.id);
     return server.is_up() && !server.report.is_full() && !is_draining(server.id) &&
            !repair_.get_stall_detector().has_stalled(server.id) &&
-           std::ranges::none_of(stripe.replicas, occupies_domain);
+           !staying.is_domain_full(server.domain_index) &&
+           (replica == nullptr || !replica->is_in_sync());
   });
 }
 
-void StatusService::add_drain_dependencies(FileId file_id, const StripePlacement& stripe,
+void StatusService::add_drain_dependencies(const File& file, const StripePlacement& stripe,
                                            DrainDependencies& dependencies) const {
   if (count_syncing_replicas(stripe) == 0) return;
   for (const ReplicaPlacement& replica : stripe.replicas) {
     if (!term_.state.get_server(replica.server_id).is_draining()) continue;
-    bool has_other_source = false;
+    const bool has_other_source = has_enough_sources(
+        file.placement.scheme, stripe.replicas, [&](const ReplicaPlacement& peer) {
+          return &peer != &replica && peer.is_in_sync() &&
+                 servers_.get_server(peer.server_id).is_up();
+        });
     for (const ReplicaPlacement& peer : stripe.replicas) {
       if (&peer == &replica) continue;
       const RegisteredServer& server = servers_.get_server(peer.server_id);
-      has_other_source |= peer.state == pb::REPLICA_IN_SYNC && server.is_up();
       if (peer.state == pb::REPLICA_SYNCING && server.health == Health::kDown &&
           get_remaining_maintenance(term_, server.id) > 0s) {
         dependencies.stopped_target_ids[replica.server_id] = server.id;
@@ -137,12 +145,12 @@ void StatusService::add_drain_dependencies(FileId file_id, const StripePlacement
       if (peer.state == pb::REPLICA_SYNCING &&
           repair_.get_stall_detector().has_stalled(server.id) &&
           !dependencies.stalled_target_ids.contains(replica.server_id) &&
-          !has_unstalled_target(stripe)) {
+          !has_unstalled_target(file.placement.scheme, stripe)) {
         dependencies.stalled_target_ids[replica.server_id] = server.id;
       }
     }
     if (!has_other_source && replica.state != pb::REPLICA_IN_SYNC) {
-      dependencies.sourceless_file_ids.try_emplace(replica.server_id, file_id);
+      dependencies.sourceless_file_ids.try_emplace(replica.server_id, file.id);
     }
     if (!has_other_source) dependencies.sole_source_ids.insert(replica.server_id);
   }

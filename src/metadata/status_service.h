@@ -46,8 +46,9 @@ class StatusService {
 
   [[nodiscard]] uint64_t count_degraded_stripes(absl::FunctionRef<bool(ServerId)> is_up) const;
   [[nodiscard]] DrainDependencies find_drain_dependencies() const;
-  [[nodiscard]] bool has_unstalled_target(const StripePlacement& stripe) const;
-  void add_drain_dependencies(FileId file_id, const StripePlacement& stripe,
+  [[nodiscard]] bool has_unstalled_target(RedundancyScheme scheme,
+                                          const StripePlacement& stripe) const;
+  void add_drain_dependencies(const File& file, const StripePlacement& stripe,
                               DrainDependencies& dependencies) const;
   [[nodiscard]] pb::DataServerStatus describe_server(const RegisteredServer& server, bool is_up,
                                                      const DrainDependencies& dependencies) const;

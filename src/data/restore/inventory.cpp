@@ -19,6 +19,12 @@ LayoutId get_last_layout_id(const RecordSummary& summary) {
                   aborts.empty() ? 0 : aborts.rbegin()->second);
 }
 
+void encode_fragment_scheme(const StoredPayload& payload, pb::InventoryEntry& entry) {
+  if (payload.fragment && !entry.has_scheme()) {
+    *entry.mutable_scheme() = encode_scheme(payload.fragment->geometry.scheme);
+  }
+}
+
 void encode_replica_state(const ReplicaState& state, pb::InventoryEntry& entry) {
   const RecordSummary& summary = state.get_summary();
   entry.set_version(summary.version);
@@ -31,6 +37,7 @@ void encode_replica_state(const ReplicaState& state, pb::InventoryEntry& entry) 
   entry.set_has_lost_extents(summary.lost_extents != nullptr);
   pb::UncommittedTransaction* last = nullptr;
   for (const auto& [id, batch] : state.get_uncommitted_batches()) {
+    encode_fragment_scheme(*batch->payload, entry);
     if (!last || last->layout_id() != id.layout_id || last->transaction() != id.transaction) {
       last = entry.add_uncommitted();
       last->set_layout_id(id.layout_id);
@@ -45,6 +52,7 @@ void encode_visible_extents(const ExtentIndex& index, std::vector<StripingConstr
   if (entry.stripe_unit() != 0) constraints.clear();
   entry.set_end_offset(index.get_end_offset());
   for (const StoredExtent& extent : index) {
+    encode_fragment_scheme(*extent.payload, entry);
     entry.set_visible_bytes(entry.visible_bytes() + extent.length);
     for (StripingConstraint& constraint : constraints) {
       constraint.add_extent(entry.stripe(), extent.offset, extent.length);
@@ -71,6 +79,7 @@ Task<Status> describe_replica(RoutedReplica source, std::vector<StripingConstrai
   const auto entry = std::make_shared<pb::InventoryEntry>();
   entry->set_file_id(key.file_id);
   entry->set_stripe(key.stripe);
+  entry->set_shard_index(key.shard_index);
   const RecordSummary& summary = image.state.get_summary();
   entry->set_has_later_record(std::ranges::any_of(
       std::ranges::equal_range(request.writers(), key.file_id, {}, &pb::BackupWriter::file_id),
@@ -87,7 +96,8 @@ Task<Status> describe_replica(RoutedReplica source, std::vector<StripingConstrai
 }
 
 Task<Result<bool>> is_described_by(ReplicaPointer replica, const pb::InventoryEntry& entry) {
-  if (replica->get_key().stripe != entry.stripe()) co_return false;
+  const ReplicaKey key = replica->get_key();
+  if (key.stripe != entry.stripe() || key.shard_index != entry.shard_index()) co_return false;
   CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica->load_store());
   const RecordSummary& summary = store->get_state().get_summary();
   co_return summary.version == entry.version() &&

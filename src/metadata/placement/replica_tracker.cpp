@@ -35,6 +35,13 @@ bool has_restarted_server(const State& state, const File& file, const StripePlac
   });
 }
 
+// Mirrors acknowledge each batch as a full set, so only a restart can make a copy miss one. A shard
+// may have been retired without a replacement, and then be a source that lacks later batches.
+bool may_copy_miss_batches(const State& state, const File& file, const StripePlacement& stripe) {
+  return file.placement.scheme.is_erasure_coded() ? !file.writer_ids.empty()
+                                                  : has_restarted_server(state, file, stripe);
+}
+
 // Leaves `source_id` as the only complete source in `epoch`. The replicas that were in sync come
 // first, so that they need no other source if it fails.
 void restart_copies(StripePlacement& stripe, ServerId source_id, uint64_t epoch) {
@@ -293,7 +300,9 @@ ReplicaTracker::ReplicaTracker(Term& term, const DataServers& servers)
     if (!is_fully_replicated(file)) files_.try_emplace(file_id);
     // The outages of earlier terms are unknown.
     for (const auto& [index, stripe] : file.placement.stripes.get_explicit_stripes()) {
-      if (is_stripe_regular(file, stripe) || !has_restarted_server(state, file, stripe)) {
+      if (is_stripe_regular(file, stripe) || !may_copy_miss_batches(state, file, stripe) ||
+          (stripe.replicas.size() == file.get_replica_count() &&
+           !has_restarted_server(state, file, stripe))) {
         continue;
       }
       StripeRecovery& recovery = recoveries_[file_id][index];
@@ -435,13 +444,15 @@ bool ReplicaTracker::is_available(const ReplicaPlacement& replica) const {
 void ReplicaTracker::record_sync(const File& file, uint32_t stripe, ServerId server_id) {
   const State& state = term_.state;
   const StripePlacement placement = file.placement.stripes[stripe];
-  if (!has_restarted_server(state, file, placement)) return;
-  const auto has_all_batches = [&](const ReplicaPlacement& peer) {
-    return is_available(peer) && (!state.get_server(peer.server_id).may_lack_batches() ||
-                                  !has_restarted_under_writer(state, file, peer.server_id) ||
-                                  has_synced(file.id, stripe, peer.server_id));
-  };
+  if (!may_copy_miss_batches(state, file, placement)) return;
   const RedundancyScheme scheme = file.placement.scheme;
+  const auto has_all_batches = [&](const ReplicaPlacement& peer) {
+    if (!is_available(peer)) return false;
+    if (!state.get_server(peer.server_id).may_lack_batches()) return true;
+    return !scheme.is_erasure_coded() &&
+           (!has_restarted_under_writer(state, file, peer.server_id) ||
+            has_synced(file.id, stripe, peer.server_id));
+  };
   const bool has_source = has_enough_sources(scheme, placement.replicas, has_all_batches);
   // A copy round skips the peers that are down at its start, even if they are up at its report.
   const LocalTime start_time = get_progress(file.id, stripe, server_id).sync_start_time;

@@ -138,6 +138,7 @@ void RestoreFinisher::decide_file(FileId file_id, std::span<const ReportedReplic
     pb::InventoryEntry& entry = *sources_.at(replica->server_id).join_request.add_diverged();
     entry.set_file_id(file_id);
     entry.set_stripe(replica->entry.stripe());
+    entry.set_shard_index(replica->entry.shard_index());
     entry.set_version(replica->entry.version());
     entry.set_last_layout_id(replica->entry.last_layout_id());
   }

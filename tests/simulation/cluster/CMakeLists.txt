@@ -15,4 +15,8 @@ endif()
 # It uses every core and no real time, so it yields to the tests that run beside it.
 add_test(NAME simulated_cluster
          COMMAND chrt --idle 0 $<TARGET_FILE:leasefs_simulate> --count-per-job ${seeds_per_core})
-set_tests_properties(simulated_cluster PROPERTIES LABELS exhaustive)
+math(EXPR coded_seeds_per_core "${seeds_per_core} / 5")
+add_test(NAME simulated_cluster_with_shards
+         COMMAND chrt --idle 0 $<TARGET_FILE:leasefs_simulate> --erasure-coding
+                 --count-per-job ${coded_seeds_per_core})
+set_tests_properties(simulated_cluster simulated_cluster_with_shards PROPERTIES LABELS exhaustive)

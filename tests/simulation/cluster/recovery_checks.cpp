@@ -40,7 +40,7 @@ pb::Read::Request make_stripe_read(const Striping& striping, uint32_t stripe,
   for (uint64_t offset = uint64_t{stripe} * striping.stripe_unit; offset < view.size() + step;
        offset += step) {
     request.add_offsets(offset);
-    request.add_lengths(striping.stripe_unit);
+    request.add_lengths(std::min<uint64_t>(striping.stripe_unit, kMaxTransferSize / 2));
   }
   return request;
 }

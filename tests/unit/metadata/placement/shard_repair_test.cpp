@@ -171,6 +171,29 @@ TEST_F(ShardRepairTest, HoldersStayIfARebuildMayHaveSkippedBatches) {
   EXPECT_EQ(get_status().degraded_stripe_count(), 0);
 }
 
+TEST_F(ShardRepairTest, RetiredShardIsNoProofThatARebuildHasEveryBatch) {
+  pb::ReplicaReport failure;
+  failure.set_file_id(layout_.file_id());
+  failure.set_has_failed(true);
+  get_holder(0).queue_report(failure);
+  simulator_.run_for(500ms);
+  ASSERT_EQ(describe_replicas(), "0R 1I 2I 3I 4I 5I");
+  FakeDataServer& first = get_holder(1);
+  FakeDataServer& second = get_holder(2);
+  first.kill_process();
+  second.kill_process();
+  simulator_.run_for(options_.repair_delay + 5s);
+  for (const bool has_failed_over : {false, true}) {
+    if (has_failed_over) fail_over();
+    simulator_.run_for(10s);
+    EXPECT_EQ(count_replicas("/file", first, pb::REPLICA_RETIRED), 1);
+    EXPECT_EQ(count_replicas("/file", second, pb::REPLICA_RETIRED), 1);
+  }
+  client_.close_layout(layout_);
+  simulator_.run_for(2s);
+  EXPECT_EQ(describe_replicas(), kRegular);
+}
+
 class SmallShardClusterTest : public ShardFixture {
  protected:
   SmallShardClusterTest() : ShardFixture(6) {}
