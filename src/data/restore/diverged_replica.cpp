@@ -65,6 +65,12 @@ Task<Result<uint64_t>> export_extents(Runtime& runtime, Disk& disk, ReplicaKey k
   }
   ReplicaStore store(storage, std::move(recovered));
   const ReplicaStore::View view = co_await store.get_view();
+  if (view.index->get_extent_count() > 0 && view.index->begin()->payload->fragment) {
+    co_return make_error(ErrorCode::kNotSupported,
+                         "the replica of stripe {} of file {} is an erasure-coded shard, which has "
+                         "no bytes of the file by itself",
+                         key.stripe, key.file_id);
+  }
   uint64_t byte_count = 0;
   for (ExtentCursor cursor(*view.index, 0); cursor.has_extents();) {
     const StoredExtents extents = cursor.take_extents(kTransferSize);

@@ -37,7 +37,7 @@ Task<Result<rpc::Response<pb::CheckRewrite>>> RewriteService::handle_check_rewri
                          request.stripe_count(), request.stripe_unit());
   }
   CO_RETURN_IF_ERROR(router_.check_started());
-  const RoutedReplica target = router_.find_replica({request.file_id(), request.stripe()});
+  const RoutedReplica target = router_.find_stripe_replica(request.file_id(), request.stripe());
   StorePointer store;
   if (target.replica) {
     CO_RETURN_IF_ERROR(target.disk->check_responsive());
