@@ -142,7 +142,6 @@ Task<Result<pb::AcceptLoss::Reply>> IncompleteFileService::accept_loss(
   spdlog::info("user {} accepts the loss of writes to file {}", caller.credentials.user_id(),
                file->id);
   reply.set_was_incomplete(is_incomplete(*file));
-  reply.set_had_unreported_loss(may_be_incomplete(*file));
   stored::Record record;
   add_loss_removal(record, file->id);
   term_.write_record(std::move(record));

@@ -33,7 +33,6 @@ class TrashTable {
   [[nodiscard]] const Entries& get_entries() const { return entries_; }
   [[nodiscard]] const absl::btree_set<PathKey>& get_path_index() const { return path_index_; }
   [[nodiscard]] const absl::btree_set<ExpiryKey>& get_expiry_index() const { return expiry_index_; }
-  [[nodiscard]] const absl::btree_set<InodeKey>& get_inode_index() const { return inode_index_; }
 
   // Nanoseconds by directory id. The deepest one above a removed name applies; 0 means no trash.
   absl::btree_map<FileId, int64_t> retention_times;
