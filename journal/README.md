@@ -26,6 +26,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [fenced-recalls](fenced-recalls.md) | A new epoch after each round of recalls | P2 without an exception, and no fence in a checkpoint |
 | [clock-violations](clock-violations.md) | A probe before each commit, and a drift allowance that narrows to the measured rate | A stopped clock fails the commit; it had reordered 10 of 10 writes |
 | [incomplete-mark](incomplete-mark.md) | A mount reports the ranges of lost writes, and the file keeps them | Lost bytes give `EIO` in place of zeros, and the file cannot be renamed |
+| [remaining-losses](remaining-losses.md) | Lost tails, `mv`, restores of restrictions and silent readers; what became of each loss of 0.2.0 | The causes of the rows that stay open |
 | [two-loss-states](two-loss-states.md) | Two states with exact rules; replicas record lost writes and verify rewrites; a rank is known by its environment | None of 24 jobs of three MPI libraries replaced its checkpoint at a quota or on a full cluster |
 | [eviction-timeout](eviction-timeout.md) | Tickets expire after a lease; the lease ends after 120 s or on a conflict | A stall of 100 s costs no write or lock, where 13 s had |
 | [hard-mount](hard-mount.md) | The calls of a mount wait through an outage, and log the reason | No timeout loses the writes of a program that ignores errors |
@@ -178,7 +179,7 @@ Open:
 - [Writes at a memory limit aborted the program](bugs/library-at-memory-limit.md)
 - [Three cases that space grants do not cover (open)](bugs/limits-of-space-grants.md)
 - [A modified client passes a byte quota (superseded)](bugs/modified-client-passes-quota.md)
-- [An ompio read after `umount -f` succeeds without data (open)](bugs/ompio-forced-unmount.md)
+- [An ompio read after `umount -f` succeeds without data](bugs/ompio-forced-unmount.md)
 - [A data server without a running peer clock accepts an expired ticket (open)](bugs/peer-clock-limits.md)
 - [The replacement of a hung disk was not used (open)](bugs/replacement-of-hung-disk-unused.md)
 - [After a restart, a reassigned copy can return to its full disk and stall (open)](bugs/restart-during-reassigned-copy.md)

@@ -24,7 +24,7 @@ gone within seconds, and backup 2 could not bring them back.
 | Uncommitted batches | Aborted with the file's next record | Aborted at once: a later backup may have their commit, and would no longer match |
 | The archive | A command that tails etcd, so it can run on any machine and disk | Inside the standbys: a slow archive disk would delay a takeover |
 
-A growth by `truncate` has no stripe record any more, so a restore undoes it like a rename.
+A growth by `truncate` then had no stripe record, so a restore undid it like a rename. [Change markers](remaining-losses.md#restores) now cover it.
 
 ### Journals of formats 3 to 5
 

@@ -27,7 +27,7 @@ The hull is journaled first, because the mount may die or find the cluster full 
 `test_mpi_libraries.py` on one machine, with 4 ranks of 4 MiB: Open MPI 4 from Debian, and Open MPI 5.0.11 and MPICH 5.0.2 from conda-forge; a quota and a full cluster; independent and collective writes; the defaults and the packaged setting.
 Of the 24 jobs, 6 exited with 0, none of them with the setting. Every rename was refused, and every requeued job succeeded without `accept-loss`.
 
-With 4 ranks of 16 MiB, the collective writes of `ompio` in both versions hung for the test's 120 s after the refusal (4 cases). The likely cause is that only the failed aggregator leaves the cycle of 32 MiB; that was not verified.
+With 4 ranks of 16 MiB, the collective writes of `ompio` in both versions hung for the test's 120 s after the refusal (4 cases). The likely cause is that only the failed aggregator leaves the cycle of 32 MiB; it hangs on tmpfs too.
 
 ## Wrong guesses
 
@@ -37,12 +37,9 @@ With 4 ranks of 16 MiB, the collective writes of `ompio` in both versions hung f
 
 ## What became weaker
 
-- Without notices, nobody knows how far a crashed mount had written. A rewrite of the committed size then counts as full (`test_header_update_does_not_replace_a_lost_tail`, open).
-  Left to try: each replica keeps the highest end of its aborted batches, and CHECKREWRITE requires the size to reach it. That misses writes that never left the mount.
-  The only exact rule is that after an unreported crash only a truncate or `accept-loss` counts, but a job that rewrites in place then needs an operator.
-- `cp` and `SEEK_DATA` no longer fail on the holes of a file that only may be incomplete, unless its directory has `require_complete`.
-  So `mv` to another file system succeeds and removes the source (`test_move_of_a_crashed_writers_holes_to_another_file_system_fails`, open).
-  Left to try: fail `SEEK_DATA` and `SEEK_HOLE` again if the file has a hole, as the data servers report it. That stops GNU `cp` and `mv` for files that look sparse, but no copy by plain reads.
+- Without notices, nobody knows how far a crashed mount had written, and a rewrite of the committed size counted as full.
+- `cp` and `SEEK_DATA` no longer fail on the holes of a file that only may be incomplete, unless its directory has `require_complete`. So `mv` to another file system removed the source.
+  [remaining-losses](remaining-losses.md) has the fixes of both, and the later outcomes of the rows below.
 - Repeating only the lost writes no longer clears a state. A rewrite by data sieving reads holes, so it needs a truncate first.
 
 ## The former known issues
