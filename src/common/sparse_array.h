@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <span>
+#include <utility>
 #include <vector>
 
 namespace leasefs {
@@ -30,6 +31,9 @@ class SparseArray {
     const size_t position = find_position(index);
     const bool is_stored = position < entries_.size() && entries_[position].index == index;
     return is_stored ? &entries_[position].value : nullptr;
+  }
+  [[nodiscard]] T* find_element(uint32_t index) {
+    return const_cast<T*>(std::as_const(*this).find_element(index));
   }
   // An element that was not added has the default value.
   const T& operator[](uint32_t index) const {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/packed_counts.h"
+
 namespace leasefs {
 
 void append_stripe_record(const StripeRecord& record, pb::StripeRecords& message) {
@@ -48,6 +50,23 @@ Result<std::vector<StripeRecord>> decode_stripe_records(const pb::StripeRecords&
          static_cast<uint16_t>(has_restore_numbers ? message.restore_numbers(index) : 0)});
   }
   return records;
+}
+
+Status expand_shared_records(pb::FileUpdate& update) {
+  ASSIGN_OR_RETURN(const auto shared_records, decode_stripe_records(update.shared_records()));
+  update.clear_shared_records();
+  std::vector<StripeRecord> records;
+  for (pb::ReplicaUpdate& replica : *update.mutable_replicas()) {
+    ASSIGN_OR_RETURN(const auto selection,
+                     unpack_counts(replica.record_selection(), shared_records.size()));
+    replica.clear_record_selection();
+    records.clear();
+    for (const auto [index, count] : selection) {
+      records.emplace_back(shared_records[index]).batch_count = count - 1;
+    }
+    if (!records.empty()) append_stripe_records(records, *replica.mutable_records());
+  }
+  return {};
 }
 
 }  // namespace leasefs

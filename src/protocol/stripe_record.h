@@ -38,5 +38,7 @@ constexpr uint64_t kRestoreIdGap = uint64_t{1} << 40;
 void append_stripe_record(const StripeRecord& record, pb::StripeRecords& message);
 void append_stripe_records(std::span<const StripeRecord> records, pb::StripeRecords& message);
 Result<std::vector<StripeRecord>> decode_stripe_records(const pb::StripeRecords& message);
+// Gives each replica of `update` the shared records that it selects.
+Status expand_shared_records(pb::FileUpdate& update);
 
 }  // namespace leasefs

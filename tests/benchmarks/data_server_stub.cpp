@@ -59,6 +59,7 @@ Task<Result<rpc::Response<pb::UpdateReplicas>>> DataServerStub::update_replicas(
     rpc::Call<pb::UpdateReplicas> call) {
   update_bytes_ += call.request.ByteSizeLong();
   for (pb::FileUpdate& file : *call.request.mutable_files()) {
+    CO_RETURN_IF_ERROR(expand_shared_records(file));
     for (const pb::ReplicaUpdate& update : file.replicas()) {
       for (const uint32_t count : update.records().batch_counts()) committed_batch_count_ += count;
       if (update.version() == 0) continue;

@@ -1,5 +1,6 @@
 #include "benchmarks/mount_stub.h"
 
+#include "protocol/packed_counts.h"
 #include "protocol/write_pattern.h"
 
 namespace leasefs::benchmarks {
@@ -105,17 +106,18 @@ void MountStub::prepare_commits(std::span<const uint64_t> incarnations) {
                            kRecordBytes);
     request.set_written_bytes(kRecordsPerMountAndFile * kRecordBytes);
     request.set_compressed_bytes(request.written_bytes());
+    std::vector<IndexedCount> batch_counts;
     std::set<ServerId> server_ids;
     for (uint32_t stripe = 0; stripe < shape_.stripe_count; ++stripe) {
       if ((stripe + index_ * listed_count) % shape_.stripe_count >= listed_count) continue;
       const uint32_t batch_count = 1 + runtime_.generate_random() % kMaxBatchesPerStripe;
-      request.add_stripes(stripe);
-      request.add_batch_counts(batch_count);
+      batch_counts.push_back({stripe, batch_count});
       for (const ReplicaPlacement& replica : placement.stripes[stripe].replicas) {
         server_ids.insert(replica.server_id);
         committed_batch_count_ += batch_count;
       }
     }
+    *request.mutable_batch_counts() = pack_counts(batch_counts);
     for (const ServerId server_id : server_ids) {
       request.add_server_ids(server_id);
       request.add_incarnations(incarnations[server_id]);

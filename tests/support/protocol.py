@@ -151,8 +151,9 @@ class ManualSession:
         servers = self.protocol.describe_placement(path)[0]
         return {
             "context": self.create_context(), "layout_id": layout["layout_id"], "transaction": 1,
-            "end_offset": len(data), "known_epoch": layout["epoch"], "stripes": [0],
-            "batch_counts": [1], "server_ids": [server["server_id"] for server in servers],
+            "end_offset": len(data), "known_epoch": layout["epoch"],
+            "batch_counts": {"bit_width": 1, "bits": encode_bytes(b"\x01")},
+            "server_ids": [server["server_id"] for server in servers],
             "incarnations": [wait_until(lambda: send_write(server), f"{server} is ready")
                              for server in servers]}
 

@@ -2,6 +2,7 @@
 
 #include "client/session/retry.h"
 #include "common/task_group.h"
+#include "protocol/packed_counts.h"
 
 namespace leasefs::client {
 namespace {
@@ -106,10 +107,12 @@ pb::LayoutCommit::Request build_request(const Transaction& transaction,
   request.set_compressed_bytes(transaction.compressed_bytes);
   request.set_quota_bytes(transaction.quota_bytes);
   request.set_report_id(transaction.report_id);
+  std::vector<IndexedCount> batch_counts;
+  batch_counts.reserve(transaction.stripes.size());
   for (const auto& [stripe, writes] : transaction.stripes) {
-    request.add_stripes(stripe);
-    request.add_batch_counts(writes.sealed_count);
+    batch_counts.push_back({stripe, writes.sealed_count});
   }
+  *request.mutable_batch_counts() = pack_counts(batch_counts);
   for (const auto& [server_id, incarnation] : proof.incarnations) {
     request.add_server_ids(server_id);
     request.add_incarnations(incarnation);

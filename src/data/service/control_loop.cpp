@@ -152,7 +152,8 @@ ControlLoop::Outcome<pb::UpdateReplicas> ControlLoop::handle_update_replicas(
   if (call.request.update_number() <= last_update_number_) co_return pb::UpdateReplicas::Reply();
   last_update_number_ = call.request.update_number();
   has_applied_updates_ = true;
-  for (const pb::FileUpdate& update : call.request.files()) {
+  for (pb::FileUpdate& update : *call.request.mutable_files()) {
+    CO_RETURN_IF_ERROR(expand_shared_records(update));
     server_.admission.raise_epoch(update.file_id(), update.epoch());
     const bool is_latest = update.epoch() == server_.admission.get_epoch(update.file_id());
     CO_RETURN_IF_ERROR(router_.apply_update(update, is_latest));

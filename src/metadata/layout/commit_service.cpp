@@ -19,7 +19,6 @@ bool has_new_transaction(const Layout& layout, const pb::LayoutCommit::Request& 
 
 Status check_transaction(const Layout& layout, const File& file,
                          const pb::LayoutCommit::Request& request) {
-  const auto& stripes = request.stripes();
   if (request.transaction() < layout.last_transaction ||
       request.known_epoch() > file.placement.epoch) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -27,14 +26,9 @@ Status check_transaction(const Layout& layout, const File& file,
                       request.transaction(), request.known_epoch(), layout.last_transaction,
                       file.placement.epoch);
   }
-  if (stripes.size() != request.batch_counts_size() ||
-      request.server_ids_size() != request.incarnations_size() ||
-      std::ranges::adjacent_find(stripes, std::greater_equal()) != stripes.end() ||
-      (!stripes.empty() && *stripes.rbegin() >= file.stripes.size())) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "stripes must ascend below {} with one batch count each, and server_ids must "
-                      "have one incarnation each",
-                      file.stripes.size());
+  if (request.server_ids_size() != request.incarnations_size()) {
+    return make_error(ErrorCode::kInvalidArgument, "{} server_ids have {} incarnations",
+                      request.server_ids_size(), request.incarnations_size());
   }
   const uint64_t end = request.end_offset();
   if (!layout.segments.overlaps(end == 0 ? kWholeFile : ByteRange{end - 1, end},
@@ -60,6 +54,7 @@ CommitService::CommitService(Term& term, Sessions& sessions, DataServers& server
       servers_(servers),
       encoder_(encoder),
       quota_grants_(quota_grants),
+      checker_(term, servers),
       replicas_changed_(term.runtime) {
   servers.add_observer([this] {
     if (recheck_timer_) return;
@@ -83,13 +78,22 @@ Task<Result<pb::LayoutCommit::Reply>> CommitService::commit_layout(
     if (has_new_transaction(*layout, request)) {
       const File& file = term_.state.files.at(layout->file_id);
       CO_RETURN_IF_ERROR(check_transaction(*layout, file, request));
-      if (pb::LayoutCommit::Reply reply; !check_acknowledgements(file, request, reply)) {
+      CO_ASSIGN_OR_RETURN(const auto batch_counts,
+                          unpack_counts(request.batch_counts(), file.stripes.size()));
+      const CommitChecker::Outcome outcome = checker_.check_stripes(file, request, batch_counts);
+      if (!outcome.is_acknowledged) {
+        pb::LayoutCommit::Reply reply;
+        reply.mutable_stale_server_ids()->Add(outcome.stale_server_ids.begin(),
+                                              outcome.stale_server_ids.end());
         co_return make_reply(request, caller, std::move(reply));
       }
-      if (const Status redundancy = check_redundancy(file, request); !redundancy) {
+      if (outcome.stripe_without_quorum) {
         CO_RETURN_IF_ERROR(check_mirror_count(term_.state, servers_, file));
         const Duration timeout = deadline - term_.runtime.get_time();
-        if (timeout <= 0s) co_return tl::unexpected(redundancy.error());
+        if (timeout <= 0s) {
+          CO_RETURN_IF_ERROR(
+              check_commit_quorum(term_, servers_, file, *outcome.stripe_without_quorum));
+        }
         co_await replicas_changed_.wait(file.id, timeout);
         continue;
       }
@@ -104,44 +108,6 @@ Task<Result<pb::LayoutCommit::Reply>> CommitService::commit_layout(
     break;
   }
   co_return make_reply(request, caller, make_applied_reply());
-}
-
-bool CommitService::check_acknowledgements(const File& file,
-                                           const pb::LayoutCommit::Request& request,
-                                           pb::LayoutCommit::Reply& reply) const {
-  enum class Acknowledgement : uint8_t { kMissing, kCurrent, kStale, kReported };
-  const State& state = term_.state;
-  absl::InlinedVector<Acknowledgement, 1024> acknowledgements(state.servers.size() + 1);
-  for (int index = 0; index < request.server_ids_size(); ++index) {
-    const ServerId server_id = request.server_ids(index);
-    if (!state.has_server(server_id)) continue;
-    const bool is_current =
-        state.get_server(server_id).incarnation() == request.incarnations(index);
-    acknowledgements[server_id] =
-        std::max(acknowledgements[server_id],
-                 is_current ? Acknowledgement::kCurrent : Acknowledgement::kStale);
-  }
-  bool is_epoch_current = true;
-  for (uint32_t index : request.stripes()) {
-    const StripePlacement& stripe = file.placement.stripes[index];
-    is_epoch_current &= stripe.changed_epoch <= request.known_epoch();
-    for (const ReplicaPlacement& replica : stripe.replicas) {
-      Acknowledgement& acknowledgement = acknowledgements[replica.server_id];
-      if (!replica.is_writable() || acknowledgement == Acknowledgement::kCurrent) continue;
-      if (std::exchange(acknowledgement, Acknowledgement::kReported) !=
-          Acknowledgement::kReported) {
-        reply.add_stale_server_ids(replica.server_id);
-      }
-    }
-  }
-  return is_epoch_current && reply.stale_server_ids().empty();
-}
-
-Status CommitService::check_redundancy(const File& file,
-                                       const pb::LayoutCommit::Request& request) const {
-  for (uint32_t index : request.stripes())
-    RETURN_IF_ERROR(check_commit_quorum(term_, servers_, file, index));
-  return {};
 }
 
 void CommitService::write_commit(const Caller& caller, const Layout& layout,
@@ -162,8 +128,7 @@ void CommitService::write_commit(const Caller& caller, const Layout& layout,
                                   commit.written_bytes() / request.written_bytes()));
       }
     }
-    *commit.mutable_stripes() = request.stripes();
-    *commit.mutable_batch_counts() = request.batch_counts();
+    *commit.mutable_packed_batch_counts() = request.batch_counts();
     commit.set_report_id(request.report_id());
     term_.metrics.commits.Increment();
   }

@@ -50,7 +50,7 @@ pb::StripingOptions inherit_striping(const Inode& directory, const pb::StripingO
 
 uint64_t estimate_freed_bytes(Term& term, ServerId server_id) {
   return term.space_ledger.get_removals(server_id).get_unreported_bytes(
-      term.state.replicas.get_replicas(server_id).removed_bytes);
+      term.state.replicas.get_removed_bytes(server_id));
 }
 
 // A placement outlasts the free space that was reported before a removal. Full servers are no

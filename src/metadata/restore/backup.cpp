@@ -42,8 +42,8 @@ void extend_trash_retention(State& state, int64_t wall_time_ns) {
 }
 
 void add_open_file(const State& state, const File& file, stored::PendingRestore& pending) {
-  const auto is_padded = [](const auto& entry) {
-    return std::ranges::any_of(entry.value.records, is_padding);
+  const auto is_padded = [&](const auto& entry) {
+    return std::ranges::any_of(list_pending_records(file, entry.value), is_padding);
   };
   if (std::ranges::none_of(file.stripes.get_entries(), is_padded)) {
     return pending.add_open_file_ids(file.id);

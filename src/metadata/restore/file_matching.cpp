@@ -158,9 +158,10 @@ bool FileMatcher::is_matching(const File& file, const pb::InventoryEntry& entry)
     return entry.restore_number() == file.get_restore_number(entry.stripe());
   }
   if (entry.restore_number() > file.get_restore_number(entry.stripe())) return false;
-  if (std::ranges::any_of(stripe.records, is_padding)) return is_closed;
+  const std::vector<StripeRecord> records = list_pending_records(file, stripe);
+  if (std::ranges::any_of(records, is_padding)) return is_closed;
   return std::ranges::all_of(
-      std::span(stripe.records).last(stripe.version - entry.version()),
+      std::span(records).last(stripe.version - entry.version()),
       [&](const StripeRecord& record) { return has_committed_batches(entry, record); });
 }
 
@@ -195,11 +196,12 @@ void FileMatcher::compare_stripe(const File& file, uint32_t index,
     comparison.may_mix_versions |= is_stale && best->entry.visible_bytes() > 0;
   }
   // Uncommitted batches may belong to a commit whose record only other stripes have saved.
+  const std::vector<StripeRecord> records = list_pending_records(file, stripe);
   const size_t pending_count = keeps_version ? stripe.version - best->entry.version() : 0;
   comparison.may_mix_versions |=
       best->entry.has_lost_extents() ||
       ((best->entry.visible_bytes() > 0 || pending_count > 0) &&
-       has_unrecorded_batches(best->entry, std::span(stripe.records).last(pending_count)));
+       has_unrecorded_batches(best->entry, std::span(records).last(pending_count)));
   if (stripe.version > 0 || best->entry.truncate_epoch() > 0) {
     comparison.min_truncate_epoch =
         std::min(comparison.min_truncate_epoch, best->entry.truncate_epoch());

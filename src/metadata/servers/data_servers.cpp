@@ -145,9 +145,9 @@ ClusterTime DataServers::record_heartbeat(ServerId id, pb::Heartbeat::Request& r
   }
   term_.space_ledger.remove_finished_moves(id, term_.state);
   term_.space_ledger.record_heartbeat(id, request, term_.get_time());
-  term_.space_ledger.get_removals(id).record_heartbeat(
-      term_.state.replicas.get_replicas(id).removed_bytes, request.free_bytes(),
-      request.used_bytes(), term_.get_time());
+  term_.space_ledger.get_removals(id).record_heartbeat(term_.state.replicas.get_removed_bytes(id),
+                                                       request.free_bytes(), request.used_bytes(),
+                                                       term_.get_time());
   request.mutable_space()->clear_resized_replicas();
   request.clear_reports();
   request.clear_stored_replicas();

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "metadata/layout/serialized_field.h"
 #include "metadata/placement/file_scan.h"
 #include "metadata/placement/replica_size_limit.h"
 
@@ -21,7 +20,6 @@ constexpr size_t kMaxIntervalMultiple = 4;
 constexpr size_t kMinCoalescedChangeCount = 4;
 constexpr Duration kBusyIntervalPerUpdate = 500us;
 constexpr Duration kMaxBusyInterval = 100ms;
-constexpr size_t kMaxSerializedRangeCount = 16'384;
 constexpr Duration kUpdateTimeout = 5s;
 constexpr Duration kUpdateRetryDelay = 100ms;
 constexpr SizeLimit kFilesPerUpdate{"files_per_update", 512};
@@ -369,7 +367,7 @@ Task<> UpdateStream::distribute_changes() {
     }
     co_await sleep_for(term_.runtime,
                        select_round_interval(streams_.size(), change_count, update_count));
-    serialized_records_.clear();
+    record_encoder_.clear_cache();
   }
 }
 
@@ -481,6 +479,7 @@ size_t UpdateStream::encode_file(ServerId server_id, FileId file_id, pb::FileUpd
     }
     record_count += encode_records(*file, server_id, message);
   }
+  record_encoder_.finish_file(*file, update);
   return record_count;
 }
 
@@ -498,24 +497,10 @@ size_t UpdateStream::encode_records(const File& file, ServerId server_id,
     progress.sent_version = stripe.version;
     if (is_syncing && !progress.sync_version) progress.sync_version = stripe.version;
   }
-  add_serialized_field(update, pb::ReplicaUpdate::kRecordsFieldNumber) =
-      serialize_records(file, update.stripe(), sent_version);
-  return stripe.version - sent_version;
-}
-
-const std::string& UpdateStream::serialize_records(const File& file, uint32_t stripe_index,
-                                                   uint64_t sent_version) {
-  const Stripe& stripe = file.stripes[stripe_index];
-  if (serialized_records_.size() > kMaxSerializedRangeCount) serialized_records_.clear();
-  std::string& bytes = serialized_records_[{file.id, stripe_index, sent_version, stripe.version}];
-  if (bytes.empty()) {
-    records_message_.Clear();
-    records_message_.set_first_version(sent_version + 1);
-    append_stripe_records(std::span(stripe.records).last(stripe.version - sent_version),
-                          records_message_);
-    records_message_.SerializeToString(&bytes);
-  }
-  return bytes;
+  update.mutable_records()->set_first_version(sent_version + 1);
+  const auto records = std::span(stripe.records).last(stripe.version - sent_version);
+  if (!records.empty()) record_encoder_.add_replica(records, update);
+  return records.size();
 }
 
 }  // namespace leasefs::metadata

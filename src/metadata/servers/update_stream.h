@@ -5,6 +5,7 @@
 
 #include "metadata/placement/replica_tracker.h"
 #include "metadata/servers/data_servers.h"
+#include "metadata/servers/record_encoder.h"
 
 namespace leasefs::metadata {
 
@@ -65,9 +66,6 @@ class UpdateStream {
   // Each returns the number of stripe records that it has encoded.
   size_t encode_file(ServerId server_id, FileId file_id, pb::FileUpdate& update);
   size_t encode_records(const File& file, ServerId server_id, pb::ReplicaUpdate& update);
-  // Returns the pb::StripeRecords after `sent_version`. The reference is valid until the next call.
-  const std::string& serialize_records(const File& file, uint32_t stripe_index,
-                                       uint64_t sent_version);
 
   Term& term_;
   const DataServers& servers_;
@@ -81,10 +79,7 @@ class UpdateStream {
   bool has_new_stream_ = false;
   bool needs_distribution_ = false;
   size_t change_count_ = 0;  // Of stripe records, since the last round.
-  // The mirrors of a stripe mostly get the same records in a round. By file, stripe and versions.
-  absl::flat_hash_map<std::tuple<FileId, uint32_t, uint64_t, uint64_t>, std::string>
-      serialized_records_;
-  pb::StripeRecords records_message_;  // Reused for its capacity.
+  RecordEncoder record_encoder_;
   Condition distribution_requested_;
   // When all servers start together, their pages take turns with other requests.
   Semaphore listing_mutex_;

@@ -284,7 +284,7 @@ uint64_t CapacityModel::compute_growth_bytes(const File& file, bool counts_remov
   for (ServerId id = 1; id < counts.size(); ++id) {
     // The reserves of the others take the replicas of a server that is not up.
     if (counts[id] == 0 || !servers_.get_server(id).is_up()) continue;
-    const uint64_t removed_bytes = term_.state.replicas.get_replicas(id).removed_bytes;
+    const uint64_t removed_bytes = term_.state.replicas.get_removed_bytes(id);
     members.push_back(
         {.server_id = id,
          .replica_count = static_cast<double>(counts[id]),

@@ -67,25 +67,28 @@ void RecordApplier::count_unlisted_records(const stored::Mutation& mutation) {
   }
 }
 
-void RecordApplier::pad_legacy_stripe(FileId file_id, uint32_t index, Stripe& stripe) {
-  if (!has_unlisted_stripe_records(record_.format_version())) return;
-  const auto [position, is_new] = state_.legacy.padded_stripes.try_emplace({file_id, index});
+void RecordApplier::pad_legacy_stripe(File& file, uint32_t index, Stripe& stripe) {
+  const auto [position, is_new] = state_.legacy.padded_stripes.try_emplace({file.id, index});
   LegacyReplay::PaddedStripe& padded = position->second;
   padded.min_version = is_new ? stripe.version : padded.min_version + 1;
+  const uint64_t max_count = state_.legacy.unlisted_records[file.id].max_count;
+  if (!is_new && padded.padding_count >= max_count) return;
+  std::vector<StripeRecord> records = list_pending_records(file, stripe);
   if (is_new) {
     // Unlike the other records of a snapshot, a growth must not be applied twice.
     const auto is_growth = [](const StripeRecord& record) {
       return record.kind == pb::RECORD_TRUNCATE && record.second_operand == 0;
     };
-    std::ranges::replace_if(stripe.records, is_growth, StripeRecord());
+    std::ranges::replace_if(records, is_growth, StripeRecord());
   }
-  const uint64_t max_count = state_.legacy.unlisted_records[file_id].max_count;
-  if (padded.padding_count >= max_count) return;
-  // Doubling keeps the cost of the insertions linear.
-  const uint64_t added_count = std::max(max_count - padded.padding_count, padded.padding_count);
-  stripe.records.insert(stripe.records.begin(), added_count, StripeRecord());
-  stripe.version += added_count;
-  padded.padding_count += added_count;
+  if (padded.padding_count < max_count) {
+    // Doubling keeps the cost of the insertions linear.
+    const uint64_t added_count = std::max(max_count - padded.padding_count, padded.padding_count);
+    records.insert(records.begin(), added_count, StripeRecord());
+    stripe.version += added_count;
+    padded.padding_count += added_count;
+  }
+  set_pending_records(file, stripe, records);
 }
 
 bool RecordApplier::trim_padded_stripe(File& file, uint32_t index, uint64_t version) {

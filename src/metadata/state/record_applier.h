@@ -2,6 +2,7 @@
 #pragma once
 
 #include "metadata/state/state.h"
+#include "protocol/packed_counts.h"
 
 namespace leasefs::metadata {
 
@@ -71,7 +72,8 @@ class RecordApplier {
   // state_files.cpp: sizes, stripe records and placements.
   Status create_file(FileId file_id, const stored::File& message);
   void delete_file(File& file);
-  void append_record(File& file, uint32_t stripe_index, StripeRecord record);
+  // Appends `record` to each of `stripes`, with that stripe's count as its batch count.
+  void append_records(File& file, StripeRecord record, std::span<const IndexedCount> stripes);
   // Calls `change`, which may raise the stripe's version or alter the states of its replicas.
   void change_stripe(File& file, uint32_t stripe, absl::FunctionRef<void()> change);
   Result<Placement> decode_checked_placement(const pb::Placement& message) const;
@@ -90,7 +92,7 @@ class RecordApplier {
   Status trim_records(const stored::TrimRecords& change);
 
   // state_restore.cpp: restores from a backup.
-  void add_restore_fields(File& file, uint32_t stripe, StripeRecord& record);
+  void add_restore_fields(File& file, std::span<const IndexedCount> stripes, StripeRecord& record);
   Status add_change_marker(const stored::ChangeMarker& marker);
   Status adopt_replicas(const stored::AdoptReplicas& change);
   Status put_lost_file(const pb::LostFile& lost_file);
@@ -100,7 +102,7 @@ class RecordApplier {
   // Call it before `mutation` is applied.
   void count_unlisted_records(const stored::Mutation& mutation);
   // Call it before a record is appended to `stripe`.
-  void pad_legacy_stripe(FileId file_id, uint32_t index, Stripe& stripe);
+  void pad_legacy_stripe(File& file, uint32_t index, Stripe& stripe);
   // Returns false, and changes nothing, unless the stripe is padded.
   bool trim_padded_stripe(File& file, uint32_t index, uint64_t version);
   Status adopt_legacy_replica(const stored::LegacyAdoption& change);

@@ -8,6 +8,7 @@ namespace leasefs::metadata {
 namespace {
 
 constexpr uint64_t kMinReplicaBytes = 4 * kKiB;
+constexpr size_t kMaxGrownFileCount = 64;
 
 // A negative value wraps around.
 struct ReplicaSize {
@@ -18,13 +19,14 @@ struct ReplicaSize {
 // Divides once for all stripes of a file.
 class SizeEstimator {
  public:
-  explicit SizeEstimator(const File& file)
+  explicit SizeEstimator(const File& file) : SizeEstimator(file, file.size, file.allocation) {}
+  SizeEstimator(const File& file, uint64_t size, const Allocation& allocation)
       : unit_(file.placement.stripe_unit),
         data_shard_count_(file.placement.scheme.data_shard_count),
-        round_bytes_(file.size / (unit_ * file.stripes.size()) * unit_),
-        remainder_(file.size - round_bytes_ * file.stripes.size()),
-        stored_fraction_((absl::uint128(file.allocation.get_stored_bytes(file.size)) << 64) /
-                         std::max<uint64_t>(file.size, 1)) {}
+        round_bytes_(size / (unit_ * file.stripes.size()) * unit_),
+        remainder_(size - round_bytes_ * file.stripes.size()),
+        stored_fraction_((absl::uint128(allocation.get_stored_bytes(size)) << 64) /
+                         std::max<uint64_t>(size, 1)) {}
 
   [[nodiscard]] ReplicaSize estimate_size(uint32_t stripe) const {
     const uint64_t tail = std::min(unit_, remainder_ - std::min(remainder_, stripe * unit_));
@@ -79,6 +81,7 @@ void ReplicaIndex::set_failure_domain(ServerId id, const std::string& name) {
 }
 
 void ReplicaIndex::count_file(const File& file, int sign) {
+  count_growth(file.id);
   for (const uint32_t stripe : list_used_stripes(file)) {
     const StripePlacement placement = file.placement.stripes[stripe];
     count_stripe(file, stripe, placement, sign);
@@ -100,6 +103,7 @@ void ReplicaIndex::record_deletion(const File& file) {
 
 void ReplicaIndex::update_stripe(const File& file, uint32_t stripe,
                                  absl::FunctionRef<void()> change) {
+  count_growth(file.id);
   const StripePlacement previous = file.placement.stripes[stripe];
   count_stripe(file, stripe, previous, -1);
   change();
@@ -118,10 +122,28 @@ void ReplicaIndex::update_stripe(const File& file, uint32_t stripe,
 
 void ReplicaIndex::resize_file(File& file, uint64_t size, Allocation allocation) {
   if (size == file.size && allocation == file.allocation) return;
-  const SizeEstimator previous(file);
   const bool is_truncated = size < file.size;
+  if (is_truncated) count_growth(file.id);
+  if (grown_files_.size() > kMaxGrownFileCount) count_growths();
+  grown_files_.try_emplace(file.id, CountedSize{&file, file.size, file.allocation});
   file.size = size;
   file.allocation = allocation;
+  if (is_truncated) count_growth(file.id);
+}
+
+void ReplicaIndex::count_growth(FileId file_id) const {
+  if (const auto entry = grown_files_.extract(file_id)) count_resize(entry.mapped());
+}
+
+void ReplicaIndex::count_growths() const {
+  if (grown_files_.empty()) return;
+  for (const auto& entry : std::exchange(grown_files_, {})) count_resize(entry.second);
+}
+
+void ReplicaIndex::count_resize(const CountedSize& counted) const {
+  const File& file = *counted.file;
+  const bool is_truncated = file.size < counted.size;
+  const SizeEstimator previous(file, counted.size, counted.allocation);
   const SizeEstimator current(file);
   for (const auto& entry : file.stripes.get_entries()) {
     const ReplicaSize old_size = previous.estimate_size(entry.index);

@@ -51,7 +51,12 @@ class ReplicaIndex {
   void resize_file(File& file, uint64_t size, Allocation allocation);
 
   [[nodiscard]] const ServerReplicas& get_replicas(ServerId id) const {
+    count_growths();
     return servers_[id - 1].replicas;
+  }
+  // As get_replicas(), for frequent callers.
+  [[nodiscard]] uint64_t get_removed_bytes(ServerId id) const {
+    return servers_[id - 1].replicas.removed_bytes;
   }
   // The files with a stripe that does not consist of a full set in sync.
   [[nodiscard]] const FileIdSet& get_irregular_file_ids() const { return irregular_file_ids_; }
@@ -89,6 +94,16 @@ class ReplicaIndex {
     absl::flat_hash_map<ReplicaSet, uint64_t> stripe_counts;
   };
 
+  // The size and the allocation with which the servers' byte counts include a file.
+  struct CountedSize {
+    const File* file = nullptr;
+    uint64_t size = 0;
+    Allocation allocation;
+  };
+
+  void count_resize(const CountedSize& counted) const;
+  void count_growth(FileId file_id) const;
+  void count_growths() const;
   // In all three, `sign` is 1 to add and -1 to remove.
   void count_file(const File& file, int sign);
   void count_stripe(const File& file, uint32_t stripe, const StripePlacement& placement, int sign);
@@ -97,7 +112,9 @@ class ReplicaIndex {
   void count_colocation(const ReplicaSet& set, int64_t stripe_count);
   [[nodiscard]] bool are_groups_current(const ServerRing& ring, RedundancyScheme scheme) const;
 
-  std::deque<ServerEntry> servers_;
+  mutable std::deque<ServerEntry> servers_;
+  // Counting a growth takes a pass over the file's stripes, so it waits until the counts are used.
+  mutable absl::flat_hash_map<FileId, CountedSize> grown_files_;
   absl::flat_hash_map<std::string, uint32_t> domain_indexes_;
   mutable absl::flat_hash_map<uint64_t, bool> ring_states_;  // is_ring_current() by ring id.
   uint64_t colocated_stripe_count_ = 0;

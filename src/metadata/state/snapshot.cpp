@@ -71,7 +71,7 @@ void encode_file(const File& file, absl::flat_hash_set<uint64_t>& ring_ids, stor
     stored::PendingRecords& pending = *message.add_pending_records();
     pending.set_stripe(index);
     pending.mutable_records()->set_first_version(stripe.get_trimmed_version() + 1);
-    append_stripe_records(stripe.records, *pending.mutable_records());
+    append_stripe_records(list_pending_records(file, stripe), *pending.mutable_records());
   }
   message.set_lost_transaction_count(file.lost_transaction_count);
   view.clear_loss();

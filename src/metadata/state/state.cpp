@@ -278,6 +278,7 @@ Status RecordApplier::put_server(const stored::Server& server) {
   }
   state_.servers[server.server_id() - 1] = server;
   state_.legacy.has_awaited_server |= server.legacy_inventory() == 1;
+  effects_.has_changed_server = true;
   state_.replicas.set_failure_domain(server.server_id(), server.failure_domain());
   return {};
 }

@@ -17,6 +17,7 @@
 #include "metadata/state/legacy_records.h"
 #include "metadata/state/lock_table.h"
 #include "metadata/state/loss_state.h"
+#include "metadata/state/pending_records.h"
 #include "metadata/state/replica_index.h"
 #include "metadata/state/state.pb.h"
 #include "metadata/state/stripe_usage.h"
@@ -64,14 +65,6 @@ struct FileLink {
   auto operator<=>(const FileLink&) const = default;
 };
 
-struct Stripe {
-  uint64_t version = 0;
-  // The latest records, which some writable replica has not reported durable.
-  std::vector<StripeRecord> records;
-
-  [[nodiscard]] uint64_t get_trimmed_version() const { return version - records.size(); }
-};
-
 // The hulls of segments that no layout holds any more, but that old tickets still name.
 struct ReleasedRanges {
   ByteRange writable;
@@ -104,7 +97,8 @@ struct File {
   Allocation allocation;
   uint64_t change_count = 0;
   Placement placement;
-  SparseArray<Stripe> stripes;  // Has an entry for each stripe with a version above 0.
+  SparseArray<Stripe> stripes;             // Has an entry for each stripe with a version above 0.
+  std::vector<StripeRecord> record_table;  // See pending_records.h.
 
   absl::btree_set<LayoutId> layout_ids;
   absl::btree_set<LayoutId> writer_ids;  // Layouts with a writable segment.
@@ -271,6 +265,7 @@ struct Effects {
   std::vector<File> deleted_files;
   std::vector<ReleasedLock> released_locks;
   bool has_new_fence = false;
+  bool has_changed_server = false;
 };
 
 // Fails with kCorrupt if `record` does not fit the state, which is then partly changed.

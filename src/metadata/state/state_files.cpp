@@ -48,15 +48,31 @@ Status decode_stripes(const stored::File& message, File& file) {
   }
   for (const stored::PendingRecords& pending : message.pending_records()) {
     RETURN_IF_ERROR(check_stripe(file, pending.stripe()));
-    ASSIGN_OR_RETURN(auto records, decode_stripe_records(pending.records()));
+    ASSIGN_OR_RETURN(const auto records, decode_stripe_records(pending.records()));
     const uint64_t version = file.stripes[pending.stripe()].version;
     if (records.size() > version) {
       return make_error(ErrorCode::kCorrupt, "stripe {} of file {} has {} records at version {}",
                         pending.stripe(), file.id, records.size(), version);
     }
-    if (version > 0) file.stripes.edit_element(pending.stripe()).records = std::move(records);
+    if (version > 0)
+      set_pending_records(file, file.stripes.edit_element(pending.stripe()), records);
   }
   return {};
+}
+
+Result<std::vector<IndexedCount>> decode_batch_counts(const stored::Commit& commit,
+                                                      const File& file) {
+  auto counts = unpack_counts(commit.packed_batch_counts(), file.stripes.size());
+  if (!counts) return make_error(ErrorCode::kCorrupt, "a commit has {}", counts.error().message);
+  if (commit.stripes_size() != commit.batch_counts_size()) {
+    return make_error(ErrorCode::kCorrupt, "a commit has {} stripes and {} batch counts",
+                      commit.stripes_size(), commit.batch_counts_size());
+  }
+  for (int index = 0; index < commit.stripes_size(); ++index) {
+    RETURN_IF_ERROR(check_stripe(file, commit.stripes(index)));
+    counts->push_back({commit.stripes(index), commit.batch_counts(index)});
+  }
+  return counts;
 }
 
 }  // namespace
@@ -128,17 +144,27 @@ void RecordApplier::change_stripe(File& file, uint32_t stripe, absl::FunctionRef
   state_.namespace_bytes += estimate_stripe_bytes(file);
 }
 
-void RecordApplier::append_record(File& file, uint32_t stripe_index, StripeRecord record) {
-  if (file.stripes[stripe_index].version == 0) {
-    change_stripe(file, stripe_index, [&] { file.stripes.edit_element(stripe_index).version = 1; });
-  } else {
-    ++file.stripes.edit_element(stripe_index).version;
+void RecordApplier::append_records(File& file, StripeRecord record,
+                                   std::span<const IndexedCount> stripes) {
+  if (stripes.empty()) return;
+  add_restore_fields(file, stripes, record);
+  state_.file_ids_with_records.set_membership(file.id, true);
+  const bool needs_padding = has_unlisted_stripe_records(record_.format_version());
+  const auto row = static_cast<uint32_t>(file.record_table.size());
+  file.record_table.push_back(record);
+  for (const IndexedCount entry : stripes) {
+    Stripe* stripe = file.stripes.find_element(entry.index);
+    if (stripe == nullptr) {
+      change_stripe(file, entry.index, [&] {
+        stripe = &file.stripes.edit_element(entry.index);
+        stripe->version = 1;
+      });
+    } else {
+      ++stripe->version;
+    }
+    stripe->records.push_back({row, entry.count});
+    if (needs_padding) pad_legacy_stripe(file, entry.index, *stripe);
   }
-  Stripe& stripe = file.stripes.edit_element(stripe_index);
-  if (stripe.records.empty()) state_.file_ids_with_records.set_membership(file.id, true);
-  pad_legacy_stripe(file.id, stripe_index, stripe);
-  add_restore_fields(file, stripe_index, record);
-  stripe.records.push_back(record);
 }
 
 Result<Placement> RecordApplier::decode_checked_placement(const pb::Placement& message) const {
@@ -154,20 +180,14 @@ Result<Placement> RecordApplier::decode_checked_placement(const pb::Placement& m
 
 Status RecordApplier::commit_transaction(const stored::Commit& commit) {
   ASSIGN_OR_RETURN(Layout * layout, get_layout(commit.layout_id()));
-  if (commit.stripes_size() != commit.batch_counts_size()) {
-    return make_error(ErrorCode::kCorrupt, "a commit has {} stripes and {} batch counts",
-                      commit.stripes_size(), commit.batch_counts_size());
-  }
   File& file = get_layout_file(*layout);
   Inode& inode = state_.inodes.at(file.id);
-  for (const uint32_t stripe : commit.stripes()) RETURN_IF_ERROR(check_stripe(file, stripe));
-  for (int index = 0; index < commit.stripes_size(); ++index) {
-    append_record(file, commit.stripes(index),
-                  {.kind = pb::RECORD_COMMIT,
-                   .batch_count = commit.batch_counts(index),
-                   .first_operand = layout->id,
-                   .second_operand = commit.transaction()});
-  }
+  ASSIGN_OR_RETURN(const auto batch_counts, decode_batch_counts(commit, file));
+  append_records(file,
+                 {.kind = pb::RECORD_COMMIT,
+                  .first_operand = layout->id,
+                  .second_operand = commit.transaction()},
+                 batch_counts);
   layout->last_transaction = commit.transaction();
   record_commit_after_loss(file, *layout, commit);
   const UsageUpdate update(state_, file.id);
@@ -203,15 +223,16 @@ Status RecordApplier::flush_aborts(FileId file_id) {
   ASSIGN_OR_RETURN(File * file, get_file(file_id));
   const absl::btree_set<LayoutId> aborted_ids = std::exchange(file->aborted_layout_ids, {});
   state_.file_ids_with_aborts.set_membership(file_id, false);
+  std::vector<IndexedCount> all_stripes(file->stripes.size());
+  for (uint32_t stripe = 0; stripe < all_stripes.size(); ++stripe)
+    all_stripes[stripe].index = stripe;
   for (auto first = aborted_ids.begin(); first != aborted_ids.end();) {
     const auto survivor = file->layout_ids.upper_bound(*first);
     const auto end =
         survivor == file->layout_ids.end() ? aborted_ids.end() : aborted_ids.lower_bound(*survivor);
     const StripeRecord record{
         .kind = pb::RECORD_ABORT, .first_operand = *first, .second_operand = *std::prev(end)};
-    for (uint32_t stripe = 0; stripe < file->stripes.size(); ++stripe) {
-      append_record(*file, stripe, record);
-    }
+    append_records(*file, record, all_stripes);
     first = end;
   }
   ++file->change_count;
@@ -224,11 +245,12 @@ Status RecordApplier::set_size(const stored::SetSize& change) {
   const UsageUpdate update(state_, file->id);
   if (change.size() < file->size) {
     const uint64_t epoch = ++file->placement.epoch;
-    for (const auto& entry : file->stripes.get_entries()) {
-      append_record(
-          *file, entry.index,
-          {.kind = pb::RECORD_TRUNCATE, .first_operand = change.size(), .second_operand = epoch});
-    }
+    std::vector<IndexedCount> written_stripes;
+    for (const auto& entry : file->stripes.get_entries()) written_stripes.push_back({entry.index});
+    append_records(
+        *file,
+        {.kind = pb::RECORD_TRUNCATE, .first_operand = change.size(), .second_operand = epoch},
+        written_stripes);
     effects_.files_with_new_records.push_back(file->id);
     effects_.new_epochs.push_back({file->id, /*affects_readers=*/true});
   }
@@ -324,6 +346,7 @@ Status RecordApplier::trim_records(const stored::TrimRecords& change) {
     // A stripe that keeps records is still being written, and would only grow again.
     if (kept_count == 0) stripe->records.shrink_to_fit();
   }
+  compact_record_table(*file);
   state_.file_ids_with_records.set_membership(file->id, has_records(*file));
   return {};
 }

@@ -17,13 +17,17 @@ uint64_t estimate_lost_file_bytes(const pb::LostFile& lost_file) {
 
 }  // namespace
 
-void RecordApplier::add_restore_fields(File& file, uint32_t stripe, StripeRecord& record) {
+void RecordApplier::add_restore_fields(File& file, std::span<const IndexedCount> stripes,
+                                       StripeRecord& record) {
   if (record_.format_version() < kFirstRestoreNumberFormatVersion) return;
   const uint32_t number = state_.settings.restore().number();
   record.stripe_unit = file.placement.stripe_unit;
   record.stripe_count = static_cast<uint16_t>(file.stripes.size());
   record.restore_number = static_cast<uint16_t>(file.id / kRestoreIdGap < number ? number : 0);
-  set_restore_number(file, stripe, record.restore_number);
+  if (record.restore_number != 0 || !file.restore_numbers.empty()) {
+    for (const IndexedCount entry : stripes)
+      set_restore_number(file, entry.index, record.restore_number);
+  }
   if (!std::exchange(file.has_stale_batches, false)) return;
   // No layout has either id. One abort record covers those between them.
   queue_abort_record(file, kRootId);
@@ -34,8 +38,8 @@ Status RecordApplier::add_change_marker(const stored::ChangeMarker& marker) {
   ASSIGN_OR_RETURN(File * file, get_file(marker.file_id()));
   const auto& stripes = file->stripes.get_entries();
   if (stripes.empty()) return {};
-  append_record(*file, stripes.front().index,
-                {.kind = pb::RECORD_ABORT, .first_operand = marker.unused_id()});
+  append_records(*file, {.kind = pb::RECORD_ABORT, .first_operand = marker.unused_id()},
+                 std::array{IndexedCount{stripes.front().index}});
   ++file->change_count;
   effects_.files_with_new_records.push_back(file->id);
   return {};
@@ -61,6 +65,7 @@ Status RecordApplier::adopt_replicas(const stored::AdoptReplicas& change) {
     has_records |= !stripe.records.empty();
     if (stripe.version > 0) file->stripes.edit_element(index) = std::move(stripe);
   }
+  compact_record_table(*file);
   if (change.has_size()) {
     file->size = std::min(change.size(), kMaxFileSize);
     file->allocation = {.hole_bytes = std::min(change.hole_bytes(), file->size)};

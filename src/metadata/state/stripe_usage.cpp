@@ -68,8 +68,10 @@ uint64_t bound_degraded_ring_stripes(const State& state, const File& file,
 
 StripeContent get_stripe_content(const File& file, uint32_t stripe) {
   const Stripe& state = file.stripes[stripe];
-  if (state.get_trimmed_version() > 0 ||
-      std::ranges::count(state.records, pb::RECORD_COMMIT, &StripeRecord::kind) > 0) {
+  const auto is_commit = [&](PendingRecord record) {
+    return file.record_table[record.row].kind == pb::RECORD_COMMIT;
+  };
+  if (state.get_trimmed_version() > 0 || std::ranges::any_of(state.records, is_commit)) {
     return StripeContent::kCommitted;
   }
   if (!file.writer_ids.empty()) return StripeContent::kUncommitted;

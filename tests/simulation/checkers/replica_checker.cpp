@@ -39,7 +39,8 @@ void ReplicaChecker::observe_data_calls(FrameMonitor& monitor) {
 
 void ReplicaChecker::observe_metadata_calls(FrameMonitor& monitor) {
   monitor.observe_requests<pb::UpdateReplicas>([this](const auto& request, auto&) {
-    for (const pb::FileUpdate& file : request.files()) {
+    for (pb::FileUpdate file : request.files()) {
+      LEASEFS_CHECK(expand_shared_records(file).has_value());
       for (const auto& replica : file.replicas()) record_update(file.file_id(), replica);
     }
   });

@@ -4,6 +4,7 @@
 
 #include "common/checksum.h"
 #include "protocol/compression/batch_compression.h"
+#include "protocol/packed_counts.h"
 
 namespace leasefs::client {
 
@@ -348,17 +349,18 @@ void ScriptedMetadataServer::check_evidence(const pb::LayoutCommit::Request& req
       reply.add_stale_server_ids(server_id);
     }
   }
+  const auto batch_counts = unpack_counts(request.batch_counts(), kMaxStripeCount).value();
   reply.set_is_applied(reply.stale_server_ids().empty() &&
-                       std::ranges::all_of(request.stripes(), [&](uint32_t stripe) {
-                         return file_.placement.stripes[stripe].changed_epoch <=
+                       std::ranges::all_of(batch_counts, [&](IndexedCount entry) {
+                         return file_.placement.stripes[entry.index].changed_epoch <=
                                 request.known_epoch();
                        }));
-  for (int index = 0; reply.is_applied() && index < request.stripes_size(); ++index) {
-    const uint32_t stripe = request.stripes(index);
+  if (!reply.is_applied()) return;
+  for (const auto [stripe, batch_count] : batch_counts) {
     for (const ReplicaPlacement& replica : file_.placement.stripes[stripe].replicas) {
       if (!replica.is_writable()) continue;
       EXPECT_EQ(std::ranges::count(request.server_ids(), replica.server_id), 1);
-      for (uint32_t sequence = 0; sequence < request.batch_counts(index); ++sequence) {
+      for (uint32_t sequence = 0; sequence < batch_count; ++sequence) {
         EXPECT_TRUE(
             data_servers_.at(replica.server_id - 1)
                 .batches.contains({stripe, {request.layout_id(), request.transaction(), sequence}}))
@@ -382,7 +384,8 @@ Result<rpc::Response<pb::LayoutCommit>> ScriptedMetadataServer::serve_commit(
         file_.committed_transactions.emplace(request.layout_id(), request.transaction()).second);
     file_.view.set_change_count(file_.view.change_count() + 1);
     file_.view.set_size(std::max(file_.view.size(), request.end_offset()));
-    for (const uint32_t stripe : request.stripes()) {
+    const auto batch_counts = unpack_counts(request.batch_counts(), kMaxStripeCount).value();
+    for (const auto [stripe, batch_count] : batch_counts) {
       ++file_.view.mutable_stripe_versions()->at(static_cast<int>(stripe));
     }
   }

@@ -6,6 +6,7 @@
 #include <ctime>
 
 #include "journal/backup.h"
+#include "protocol/packed_counts.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -111,10 +112,10 @@ pb::LayoutCommit::Request ClusterFixture::make_commit_request(const pb::Layout& 
   request.set_end_offset(end_offset);
   request.set_known_epoch(layout.epoch());
   const pb::Ticket ticket = get_value(verify_ticket(layout.ticket(), options_.ticket_key));
-  for (uint32_t stripe = 0; stripe < ticket.stripe_count(); ++stripe) {
-    request.add_stripes(stripe);
-    request.add_batch_counts(1);
-  }
+  std::vector<IndexedCount> batch_counts(ticket.stripe_count());
+  for (uint32_t stripe = 0; stripe < batch_counts.size(); ++stripe)
+    batch_counts[stripe] = {stripe, 1};
+  *request.mutable_batch_counts() = pack_counts(batch_counts);
   for (const FakeDataServer& server : data_servers_) {
     request.add_server_ids(server.id);
     request.add_incarnations(server.incarnation);

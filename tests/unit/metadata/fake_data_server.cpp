@@ -1,5 +1,7 @@
 #include "unit/metadata/fake_data_server.h"
 
+#include "protocol/stripe_record.h"
+
 namespace leasefs::metadata {
 
 FakeDataServer::FakeDataServer(simulation::SimulatedNetwork& network, simulation::Node& node,
@@ -95,7 +97,10 @@ Task<Result<rpc::Response<pb::ApplyFences>>> FakeDataServer::apply_fences(
 Task<Result<rpc::Response<pb::UpdateReplicas>>> FakeDataServer::update_replicas(
     rpc::Call<pb::UpdateReplicas> call) {
   ++update_count;
-  for (const pb::FileUpdate& file : call.request.files()) update_file(file);
+  for (pb::FileUpdate& file : *call.request.mutable_files()) {
+    LEASEFS_CHECK(expand_shared_records(file).has_value());
+    update_file(file);
+  }
   file_update_count += call.request.files_size();
   if (!keeps_files) files.clear();
   has_listing_ |= call.request.is_listing_complete();

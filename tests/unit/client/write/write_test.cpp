@@ -1,5 +1,6 @@
 // Batching, memory bounds, flow control and ordering of writes, without faults.
 #include "protocol/flow_control.h"
+#include "protocol/packed_counts.h"
 #include "unit/client/client_fixture.h"
 
 namespace leasefs::client {
@@ -41,7 +42,8 @@ TEST_F(WriteTest, CloseCommitsInOneRequest) {
   ASSERT_EQ(commits.size(), 1);
   EXPECT_TRUE(commits[0].close());
   EXPECT_EQ(commits[0].end_offset(), 14);
-  EXPECT_THAT(commits[0].stripes(), testing::ElementsAre(0));
+  EXPECT_THAT(unpack_counts(commits[0].batch_counts(), kStripeCount).value(),
+              testing::ElementsAre(testing::Field(&IndexedCount::index, 0)));
   EXPECT_EQ(count_data_requests<pb::Confirm>(), 0);
   EXPECT_TRUE(metadata.get_requests<pb::LayoutGet>().empty());
 }

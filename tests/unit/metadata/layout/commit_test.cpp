@@ -123,12 +123,13 @@ TEST_F(CommitTest, RefusesForeignLayoutAndMalformedRequests) {
   request.set_end_offset(kMaxFileSize + 1);
   EXPECT_EQ(send(client_, request), ErrorCode::kBadStateid);
   request.set_end_offset(100);
-  request.set_stripes(3, 4);
+  request.mutable_batch_counts()->set_first_index(1);
   EXPECT_EQ(send(client_, request), ErrorCode::kInvalidArgument);
-  request.set_stripes(3, 2);
+  request.mutable_batch_counts()->set_first_index(0);
+  request.mutable_batch_counts()->set_bit_width(3);
   EXPECT_EQ(send(client_, request), ErrorCode::kInvalidArgument);
-  request.set_stripes(3, 3);
-  request.add_batch_counts(1);
+  request.mutable_batch_counts()->set_bit_width(1);
+  request.add_incarnations(1);
   EXPECT_EQ(send(client_, request), ErrorCode::kInvalidArgument);
 }
 

@@ -103,7 +103,7 @@ TEST(SnapshotTest, RestoresEveryPartOfState) {
   EXPECT_TRUE(state.inodes.at(5).extended_attributes.contains("user.a"));
   const File& file = state.files.at(5);
   EXPECT_EQ(file.size, 50);
-  EXPECT_THAT(file.stripes[0].records,
+  EXPECT_THAT(list_pending_records(file, file.stripes[0]),
               testing::ElementsAre(StripeRecord{pb::RECORD_COMMIT, 2, 6, 1}));
   EXPECT_EQ(file.only_writer_id, 6);
   EXPECT_THAT(file.exclusive_segments,
@@ -226,8 +226,9 @@ TEST(SnapshotTest, StripeRecordsOfFormatVersion5StayAfterAPaddingWhileATrimMayEx
     const Stripe& stripe = file.stripes[0];
     EXPECT_EQ(stripe.get_trimmed_version(), version);
     EXPECT_GT(stripe.version - 1, 111);
-    ASSERT_EQ(std::ssize(stripe.records) - std::ranges::count_if(stripe.records, is_padding), 2);
-    EXPECT_EQ(stripe.records.back().first_operand, 10);
+    const std::vector<StripeRecord> records = list_pending_records(file, stripe);
+    ASSERT_EQ(std::ssize(records) - std::ranges::count_if(records, is_padding), 2);
+    EXPECT_EQ(records.back().first_operand, 10);
   }
   EXPECT_TRUE(state.legacy.check_exact());
   apply("legacy_adopt_replica { file_id: 5 server_id: 1 newer: '' }");
