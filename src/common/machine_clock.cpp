@@ -2,11 +2,10 @@
 
 #include <absl/strings/ascii.h>
 
-#include <atomic>
-#include <ctime>
 #include <fstream>
 
 #include "common/host.h"
+#include "common/machine_time.h"
 
 #ifdef __x86_64__
 #include <cpuid.h>
@@ -27,29 +26,6 @@ bool is_physical_machine() {
 #endif
 }
 
-Duration read_posix_clock(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
-
-// Returns the total duration of the machine's suspends. A resume advances the coarse wall clock,
-// which is cheap to read, so the two exact clocks are read only once per tick.
-Duration get_suspended_duration() {
-  static std::atomic<Duration> last_tick{0s};
-  static std::atomic<Duration> total{0s};
-  if (const Duration tick = read_posix_clock(CLOCK_REALTIME_COARSE); tick != last_tick.load()) {
-    // In this order, the difference is a lower bound.
-    const Duration boot_time = read_posix_clock(CLOCK_BOOTTIME);
-    const Duration measured = boot_time - read_posix_clock(CLOCK_MONOTONIC);
-    Duration known = total;
-    while (measured > known && !total.compare_exchange_weak(known, measured)) {
-    }
-    last_tick = tick;
-  }
-  return total;
-}
-
 }  // namespace
 
 Result<ClockTrust> parse_clock_trust(std::string_view text) {
@@ -65,8 +41,7 @@ bool resolve_clock_trust(ClockTrust trust) {
 }
 
 LocalTime read_machine_clock() {
-  const Duration running_duration = read_posix_clock(CLOCK_MONOTONIC_RAW);
-  return LocalTime(running_duration + get_suspended_duration());
+  return LocalTime(Duration(leasefs_read_machine_time()));
 }
 
 // Clones of a running virtual machine have its boot id, and containers can have clock offsets.

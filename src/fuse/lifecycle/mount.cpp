@@ -7,6 +7,8 @@
 
 #include <thread>
 
+#include "fuse/intercept/regions.h"
+#include "fuse/intercept/shared_memory.h"
 #include "fuse/lifecycle/mount_point.h"
 #include "fuse/operations/operations.h"
 
@@ -24,6 +26,7 @@ fuse_session* create_kernel_session(FileSystem& file_system, const MountOptions&
   add_transfer_operations(operations);
   add_seek_operations(operations);
   add_lock_operations(operations);
+  add_intercept_operations(operations);
 
   // The metadata server checks permissions too, but never sees the open of a FIFO or socket.
   std::string option_text =
@@ -158,6 +161,7 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
   config.session.commits_by_age = true;
   config.session.marks_lost_writes = true;
   config.session.caches_names = true;
+  config.session.allocate_credits = allocate_shared_memory;
   config.session.data_cache_bytes = config.mount_cache_bytes;
   const Duration operation_timeout = config.session.operation_timeout;
   client::Context context(std::move(config));

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "fuse/guards/unchecked_readers.h"
+#include "fuse/intercept/regions.h"
 #include "fuse/operations/operations.h"
 #include "fuse/process/process_inspection.h"
 #include "fuse/size/size_update.h"
@@ -107,6 +108,7 @@ Result<uint64_t> read_pages(const Request& request, FuseHandle& handle, uint64_t
     request.get_file_system().context.get_runtime().run_locked(
         [&] { handle.file->record_mapping(); });
   }
+  end_file_regions(request.get_file_system(), inode);
   const ByteRange range{offset, offset + pages.size()};
   std::optional<LastPageRead> last_page_read;
   if (inode.may_allow_stores()) last_page_read.emplace(request, handle, range);

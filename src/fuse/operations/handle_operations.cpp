@@ -8,6 +8,7 @@
 
 #include "fuse/guards/unchecked_readers.h"
 #include "fuse/guards/unchecked_writers.h"
+#include "fuse/intercept/regions.h"
 #include "fuse/operations/operations.h"
 #include "fuse/process/process_inspection.h"
 #include "fuse/process/process_state.h"
@@ -77,6 +78,7 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
   file_system.inode_barrier.cache_private_directory();
   handle.change_count = attributes.change_count();
   handle.is_synchronous = (info.flags & O_DSYNC) != 0;
+  handle.is_append = message.append();
   handle.has_set_id_bits = (attributes.mode() & (S_ISUID | S_ISGID)) != 0;
   handle.allows_stores = message.read() && message.write();
   if (handle.allows_stores) handle.inode->needs_page_digests = true;
@@ -99,6 +101,7 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
   file_system.crash_watchdog.add_reader(handle.reading_process_id);
   file_system.unreleased_handles.add_handle(handle, request.get_thread_id());
   Status status = check_reading_open(request, message, attributes);
+  if (status) status = end_regions_for_open(request, handle);
   if (status && !size) status = update_kernel_size(request, handle, InodeLock::kFree);
   if (!status) {
     discard_handle(file_system, handle);
@@ -207,6 +210,7 @@ Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* 
   if (info->fh == kInvalidationHandle) return request.reply_status();
   FuseHandle& handle = get_handle(info);
   handle.confirm_open();
+  end_handle_regions(request.get_file_system(), handle);
   if (handle.is_writable) {
     const std::optional<SignalState> state = get_signal_state(request.get_thread_id());
     handle.is_flushed = true;
@@ -243,6 +247,7 @@ Status sync_file(const Request& request, fuse_ino_t /*inode*/, int /*is_data_onl
                  fuse_file_info* info) {
   FuseHandle& handle = get_handle(info);
   handle.inode->append_tracker.end_call();
+  end_handle_regions(request.get_file_system(), handle);
   RETURN_IF_ERROR(report_stores(request, handle));
   // The kernel sends one fsync at a time for an inode and blocks its writes meanwhile. Committing
   // every handle now leaves nothing to do for the calls that are queued behind this one.
@@ -287,6 +292,7 @@ void commit_local_writes(const Request& request, FileId file_id) {
 
 void close_handle(FileSystem& file_system, FuseHandle& handle) {
   handle.is_executing = false;
+  end_handle_regions(file_system, handle);
   const std::array statuses = {
       release_handle_locks(file_system, handle),
       file_system.context.run_task(handle.is_unfinished ? handle.file->close_unfinished()

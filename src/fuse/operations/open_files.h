@@ -10,6 +10,7 @@
 
 #include "client/session/session.h"
 #include "common/mutex.h"
+#include "fuse/intercept/region_table.h"
 #include "fuse/mapping/last_page.h"
 #include "fuse/mapping/page_digests.h"
 #include "fuse/mapping/size_replies.h"
@@ -35,6 +36,7 @@ struct OpenInode {
   std::atomic<size_t> resize_count = 0;  // Of running resize_pages() calls.
   LastPage last_page;
   SizeReplies size_replies;
+  RegionTable region_table;
   // Set once a handle that allows a writable shared mapping has been opened.
   std::atomic<bool> needs_page_digests = false;
   // Set once the kernel has read pages into its cache, for a mapping or for splice.
@@ -75,7 +77,7 @@ struct FuseHandle : std::enable_shared_from_this<FuseHandle> {
   std::atomic<pid_t> opening_process_id = 0;  // Of a writable handle; 0 if it is unknown.
   bool is_synchronous = false;                // O_SYNC or O_DSYNC.
   pid_t rank_process_id = 0;                  // The same process if it is an MPI rank, or 0.
-  pid_t reading_process_id = 0;               // The opener of a read-only handle, or 0.
+  std::atomic<pid_t> reading_process_id = 0;  // The opener of a read-only handle, or 0.
   // The latest close() of its descriptors was that of a killed process.
   std::atomic<bool> is_unfinished = false;
   std::atomic<bool> is_flushed = false;  // A close() has followed its last write.
@@ -87,6 +89,11 @@ struct FuseHandle : std::enable_shared_from_this<FuseHandle> {
   // The same for a handle that may be mapped, by a reference that makes the mount busy.
   std::atomic<bool> holds_mount = false;
   DescriptorHolders descriptor_holders;  // Of a writable handle.
+
+  std::atomic<bool> is_append = false;  // It was opened with O_APPEND.
+  // Its process is known to have libleasefs_intercept.so.
+  std::atomic<bool> is_intercepted = false;
+  std::atomic<bool> has_malformed_region = false;  // Until that has been reported.
 
   std::atomic<bool> allows_stores = false;  // Through a shared mapping.
   std::atomic<bool> has_lost_stores = false;

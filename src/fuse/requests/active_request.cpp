@@ -132,7 +132,7 @@ bool ActiveRequest::is_for_directory_entries() const {
 bool ActiveRequest::is_transfer() const {
   return opcode == FUSE_READ || opcode == FUSE_WRITE || opcode == FUSE_FSYNC ||
          opcode == FUSE_FLUSH || opcode == FUSE_COPY_FILE_RANGE || opcode == FUSE_SETATTR ||
-         opcode == FUSE_FALLOCATE || is_lock_request();
+         opcode == FUSE_FALLOCATE || opcode == FUSE_IOCTL || is_lock_request();
 }
 
 bool ActiveRequest::must_wait_for(const ActiveRequest& earlier) const {

@@ -156,7 +156,8 @@ void InterruptMonitor::apply_signal_state(Entry& entry, std::optional<SignalStat
   if (request.is_for_page_cache || (request.is_append && request.has_begun_effect())) return;
   if (!entry.signal_time) {
     entry.signal_time = has_signal ? now : entry.due_time - kGraceDuration;
-    if (state && (request.opcode == FUSE_READ || request.opcode == FUSE_WRITE)) {
+    if (state && (request.opcode == FUSE_READ || request.opcode == FUSE_WRITE ||
+                  request.opcode == FUSE_IOCTL)) {
       entry.is_rank = start_rank_check(request.thread_id);
     }
   }
