@@ -124,9 +124,7 @@ def test_recall_does_not_revoke_clients_that_pause_after_congestion(
 
 @pytest.mark.parametrize("is_shared, operation_timeout", [
     (False, "120s"),
-    pytest.param(False, "15s", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError,
-        reason="the reports of a client that cannot reach most servers move a file after 30 s")),
+    (False, "15s"),
     pytest.param(True, "15s", marks=pytest.mark.xfail(
         strict=True, raises=AssertionError,
         reason="the reports of a client that cannot reach most servers move no shared file"))])

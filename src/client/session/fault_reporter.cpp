@@ -29,6 +29,9 @@ Task<Status> FaultReporter::report_server(ServerId server_id, ServerFault fault)
   request.set_server_id(server_id);
   request.set_is_full(fault == ServerFault::kFull);
   request.set_is_suspicion(fault == ServerFault::kSuspected);
+  if (!layout_.waits_through_outages()) {
+    request.set_operation_timeout_ns(layout_.get_operation_timeout().count());
+  }
   if (fault != ServerFault::kFull) {
     const LinkMonitor::FailureScope scope =
         co_await layout_.get_pool().get_link_monitor().find_failure_scope(server_id);

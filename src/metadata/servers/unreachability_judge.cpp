@@ -17,6 +17,7 @@ constexpr size_t kMaxUnreachableCount = 2;
 // After failures for this long, a file up to this size leaves every server that its only client
 // reports. The alternative is the loss of that client's writes, and no other writer is delayed.
 constexpr Duration kLastResortDelay = 30s;
+constexpr Duration kLastResortDuration = 30s;  // For its moves, which may take several rounds.
 constexpr uint64_t kMaxLastResortFileSize = kGiB;
 // A client that still cannot reach a server repeats its report about every five seconds.
 constexpr Duration kReportMemory = 8s;
@@ -30,7 +31,7 @@ UnreachabilityJudge::Verdict UnreachabilityJudge::record_report(
   const LocalTime now = term_.runtime.get_time();
   const RegisteredServer& server = servers_[request.server_id() - 1];
   if (now < server.ignores_reports_until) return Verdict::kStay;
-  const bool is_last_resort = !request.is_suspicion() && is_last_resort_due(layout);
+  const bool is_last_resort = !request.is_suspicion() && is_last_resort_due(layout, request);
   if (request.is_client_isolated()) {
     if (isolation_times_.insert_or_assign(layout.client_id, now).second) {
       spdlog::warn(
@@ -45,13 +46,19 @@ UnreachabilityJudge::Verdict UnreachabilityJudge::record_report(
   return is_last_resort ? Verdict::kLeaveServer : Verdict::kStay;
 }
 
-bool UnreachabilityJudge::is_last_resort_due(const Layout& layout) {
+bool UnreachabilityJudge::is_last_resort_due(const Layout& layout,
+                                             const pb::LayoutError::Request& request) {
   const LocalTime now = term_.runtime.get_time();
   ReportSeries& series =
       layout_failures_.try_emplace(layout.id, ReportSeries{.first_time = now}).first->second;
   series.last_time = now;
   const File& file = term_.state.files.at(layout.file_id);
-  return layout.may_write && now - series.first_time >= kLastResortDelay &&
+  // With a short timeout, the moves must begin as much earlier.
+  const Duration timeout(request.operation_timeout_ns());
+  const Duration delay =
+      timeout > 0s ? std::clamp<Duration>(timeout - kLastResortDuration, 0s, kLastResortDelay)
+                   : kLastResortDelay;
+  return layout.may_write && now - series.first_time >= delay &&
          file.size <= kMaxLastResortFileSize &&
          std::ranges::all_of(file.writer_ids, [&](LayoutId id) {
            return term_.state.layouts.at(id).client_id == layout.client_id;

@@ -35,7 +35,7 @@ class UnreachabilityJudge {
   };
 
   // Counts a failure report. Returns true if the file should move whatever the reports' number.
-  bool is_last_resort_due(const Layout& layout);
+  bool is_last_resort_due(const Layout& layout, const pb::LayoutError::Request& request);
   bool has_enough_evidence(const Layout& layout, const pb::LayoutError::Request& request);
   // Returns false if the client has reached its limit of recently left domains.
   bool admit_move(ClientId client_id, uint32_t domain_index);
