@@ -141,14 +141,18 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
     }
   }
   if constexpr (std::is_same_v<M, pb::Open>) {
-    if (reply && !has_joined_layout(call.request, *reply)) {
+    if (reply) add_open_grants(*caller, call.request, *reply);
+  } else if constexpr (std::is_same_v<M, pb::OpenPath>) {
+    if (reply && reply->has_open()) {
+      add_open_grants(*caller, extract_open_request(call.request), *reply->mutable_open());
+    }
+  } else if (reply) {
+    if constexpr (requires { space_.process_reply(*caller, call.request, *reply); }) {
       space_.process_reply(*caller, call.request, *reply);
     }
-  } else if constexpr (requires { space_.process_reply(*caller, call.request, *reply); }) {
-    if (reply) space_.process_reply(*caller, call.request, *reply);
-  }
-  if constexpr (requires { quota_grants_.process_reply(call.request, *reply); }) {
-    if (reply) quota_grants_.process_reply(call.request, *reply);
+    if constexpr (requires { quota_grants_.process_reply(call.request, *reply); }) {
+      quota_grants_.process_reply(call.request, *reply);
+    }
   }
   if (is_admitted) sessions_.finish_request(*caller, reply ? nullptr : &reply.error());
   if constexpr (requires { reply->mutable_attributes(); }) {
@@ -159,12 +163,27 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
       for (auto& step : *reply->mutable_steps()) confinement_.add_access_proof(*caller, step);
     }
   }
+  if constexpr (std::is_same_v<M, pb::OpenPath>) {
+    if (reply && is_confined) {
+      for (auto& step : *reply->mutable_path()->mutable_steps()) {
+        confinement_.add_access_proof(*caller, step);
+      }
+    }
+  }
   if (!reply) trash_.annotate_error(reply.error());
   if (!reply) co_return tl::unexpected(std::move(reply.error()));
   if constexpr (requires { call.request.has_send_time(); }) {
     command_order_.record_reply<M>(call.request, *reply);
   }
   co_return rpc::Response<M>(std::move(*reply));
+}
+
+// A layout that the request has joined keeps its grants.
+void ActiveService::add_open_grants(const Caller& caller, const pb::Open::Request& request,
+                                    pb::Open::Reply& reply) {
+  if (has_joined_layout(request, reply)) return;
+  space_.process_reply(caller, request, reply);
+  quota_grants_.process_reply(request, reply);
 }
 
 Status ActiveService::admit_request(Caller& caller, const pb::RequestContext& context,
@@ -213,6 +232,7 @@ void ActiveService::add_handlers() {
   add_handler<pb::Disconnect>(kEssential, leases_, &LeaseService::disconnect_client);
   add_handler<pb::Open>(kNewWork, layouts_, &LayoutService::open_file);
   add_handler<pb::LayoutGet>(kDurableRead, layouts_, &LayoutService::get_layout);
+  add_handler<pb::OpenPath>(kDurableRead, path_opens_, &OpenPathService::open_path);
   add_handler<pb::LayoutReturn>(kEssential, layouts_, &LayoutService::return_layout);
   add_handler<pb::LayoutError>(kEssential, layouts_, &LayoutService::report_error);
   add_handler<pb::LayoutCommit>(kEssential, commits_, &CommitService::commit_layout);

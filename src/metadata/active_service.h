@@ -10,6 +10,7 @@
 #include "metadata/layout/commit_service.h"
 #include "metadata/layout/layout_service.h"
 #include "metadata/layout/lock_service.h"
+#include "metadata/layout/open_path_service.h"
 #include "metadata/layout/soft_layout_service.h"
 #include "metadata/layout/sync_read_service.h"
 #include "metadata/namespace/attribute_service.h"
@@ -67,6 +68,8 @@ class ActiveService {
   void send_when_durable(rpc::PendingReply reply, prometheus::Histogram& durations);
   void send_reply(rpc::PendingReply reply, prometheus::Histogram& durations) const;
   Status admit_request(Caller& caller, const pb::RequestContext& context, Policy policy);
+  void add_open_grants(const Caller& caller, const pb::Open::Request& request,
+                       pb::Open::Reply& reply);
   Task<> run_maintenance();
 
   rpc::Dispatcher& dispatcher_;
@@ -107,6 +110,7 @@ class ActiveService {
   LockService locks_{term_, sessions_};
   LayoutService layouts_{term_,    sessions_, servers_,          grace_,   conflict_queue_,
                          encoder_, repair_,   directory_leases_, auditor_, rewrites_};
+  OpenPathService path_opens_{term_, paths_, layouts_};
   CommitService commits_{term_, sessions_, servers_, encoder_, quota_grants_};
   QuotaService quotas_{term_, space_, quota_grants_};
   TrashService trash_{term_, directory_leases_, quota_grants_};

@@ -1,7 +1,7 @@
 // Properties of an OPEN request on which the client and the metadata server must agree.
 #pragma once
 
-#include "protocol/layout.pb.h"
+#include "protocol/open_path.pb.h"
 
 namespace leasefs {
 
@@ -22,6 +22,19 @@ inline bool is_read_only(const pb::Open::Request& request) {
 // fail on the file that the first has created.
 inline bool is_repeatable(const pb::Open::Request& request) {
   return !request.truncate() && !request.must_create();
+}
+
+// Returns the OPEN that `request` includes.
+inline pb::Open::Request extract_open_request(const pb::OpenPath::Request& request) {
+  pb::Open::Request open;
+  *open.mutable_context() = request.context();
+  *open.mutable_location() = request.location();
+  open.set_read(request.read());
+  open.set_write(true);
+  open.set_iomode(pb::IOMODE_WRITE);
+  open.set_append(request.append());
+  open.set_shared_layout_id(request.shared_layout_id());
+  return open;
 }
 
 // True if `reply` has the shared layout of `request`, and no new one.

@@ -55,6 +55,19 @@ def test_read_only_open_takes_one_request_and_no_journal_record(cluster):
 
 
 @needs_tracing
+def test_open_for_writing_takes_one_request_and_joins_the_layout(cluster):
+    path = cluster.mount().path / "a/b/file"
+    path.parent.mkdir(parents=True)
+    descriptors = [os.open(path, os.O_CREAT | os.O_RDWR)]
+    for flags in os.O_WRONLY, os.O_RDWR, os.O_WRONLY | os.O_CREAT:
+        assert count_requests(
+            cluster, lambda flags: descriptors.append(os.open(path, flags)), flags) == 1
+    assert cluster.get_status()["layout_count"] == 1
+    for descriptor in descriptors:
+        os.close(descriptor)
+
+
+@needs_tracing
 def test_listing_brings_the_attributes_of_its_files(cluster):
     file_count = 100
     directory = cluster.mount().path

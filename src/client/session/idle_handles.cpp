@@ -1,5 +1,7 @@
 #include "client/session/idle_handles.h"
 
+#include "protocol/open_request.h"
+
 namespace leasefs::client {
 namespace {
 
@@ -14,14 +16,22 @@ bool is_unchanged(const OpenResult& opened) {
          current->change_count() == layout.get_view().get_change_count();
 }
 
+bool can_serve(const OpenResult& opened, const pb::Open::Request& request) {
+  const SharedHandle& shared = *opened.use.get_shared();
+  return shared.get_handle()->is_writable() ? request.write() && shared.may_join(request, {})
+                                            : is_read_only(request);
+}
+
 }  // namespace
 
 void IdleHandles::add_handle(OpenResult opened, const pb::Credentials& credentials) {
   const Layout& layout = opened.get_layout();
   const std::tuple key(layout.get_file_id(), layout.get_id(), ++added_count_);
+  const Duration timeout =
+      opened.use.get_shared()->get_handle()->is_writable() ? kWritableTimeout : kTimeout;
   entries_.emplace(
       key, Entry{std::move(opened), credentials.SerializeAsString(),
-                 Timer(runtime_, kTimeout, [this, key] { entries_.erase(std::tuple(key)); })});
+                 Timer(runtime_, timeout, [this, key] { entries_.erase(std::tuple(key)); })});
 }
 
 bool IdleHandles::has_handle(FileId file_id) const {
@@ -36,7 +46,8 @@ std::optional<OpenResult> IdleHandles::take_handle(const pb::Open::Request& requ
   for (auto position = entries_.lower_bound({file_id, prefetched_layout_id, 0});
        position != entries_.end() && std::get<0>(position->first) == file_id; ++position) {
     Entry& entry = position->second;
-    if (entry.credentials == credentials && entry.opened.get_layout().get_status() &&
+    if (entry.credentials == credentials && can_serve(entry.opened, request) &&
+        entry.opened.get_layout().get_status() &&
         (prefetched_layout_id != 0 ? std::get<1>(position->first) == prefetched_layout_id
                                    : is_unchanged(entry.opened))) {
       return std::move(entries_.extract(position).mapped().opened);

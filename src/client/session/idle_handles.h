@@ -1,5 +1,5 @@
-// Read-only handles without a File: those that STATPATH has opened for the system call in progress,
-// and those of leased files that were just closed.
+// Handles without a File: those that STATPATH or OPENPATH has opened for the system call in
+// progress, and the read-only ones of leased files that were just closed.
 #pragma once
 
 #include "client/session/shared_handle.h"
@@ -10,6 +10,8 @@ class IdleHandles {
  public:
   // A handle is closed after this time.
   static constexpr Duration kTimeout = 1s;
+  // The same for a writable one, with which a crash would leave its file may_be_incomplete.
+  static constexpr Duration kWritableTimeout = 250ms;
   // For closed files. Each renewal of the lease signs a ticket for each.
   static constexpr size_t kMaxCount = 64;
 
@@ -17,7 +19,7 @@ class IdleHandles {
 
   // `credentials` are those for which the server has permitted the open.
   void add_handle(OpenResult opened, const pb::Credentials& credentials);
-  // Returns a handle for `request`, which reads a file by id. It has `prefetched_layout_id`, or,
+  // Returns a handle for `request`, which opens a file by id. It has `prefetched_layout_id`, or,
   // if that is 0, a directory lease shows that a new OPEN would have the same result.
   std::optional<OpenResult> take_handle(const pb::Open::Request& request,
                                         LayoutId prefetched_layout_id);

@@ -67,16 +67,10 @@ class ConnectedSession final : public Session {
     co_return co_await state_.call<pb::Stat>(std::move(request));
   }
   Task<Result<pb::StatPath::Reply>> call(pb::StatPath::Request request) override {
-    CO_ASSIGN_OR_RETURN(auto reply, co_await state_.stat_path(std::move(request)));
-    if (reply.steps().empty()) co_return reply;
-    pb::Attributes& last_step = *reply.mutable_steps()->rbegin();
-    const auto file = state_.find_file(last_step.file_id());
-    if (file && file->get_uncommitted_end() > 0) {
-      reply.mutable_steps()->RemoveLast();
-    } else {
-      include_own_writes(last_step);
-    }
-    co_return reply;
+    return complete_path(state_.stat_path(std::move(request)));
+  }
+  Task<Result<pb::StatPath::Reply>> call(pb::OpenPath::Request request) override {
+    return complete_path(state_.look_up_path(std::move(request)));
   }
   Task<Result<pb::MakeNode::Reply>> call(pb::MakeNode::Request request) override {
     return state_.call<pb::MakeNode>(std::move(request));
@@ -142,6 +136,19 @@ class ConnectedSession final : public Session {
   }
 
  private:
+  Task<Result<pb::StatPath::Reply>> complete_path(Task<Result<pb::StatPath::Reply>> lookup) {
+    CO_ASSIGN_OR_RETURN(auto reply, co_await lookup);
+    if (reply.steps().empty()) co_return reply;
+    pb::Attributes& last_step = *reply.mutable_steps()->rbegin();
+    const auto file = state_.find_file(last_step.file_id());
+    if (file && file->get_uncommitted_end() > 0) {
+      reply.mutable_steps()->RemoveLast();
+    } else {
+      include_own_writes(last_step);
+    }
+    co_return reply;
+  }
+
   template <typename M>
   Task<Result<typename M::Reply>> call_for_attributes(typename M::Request request) {
     CO_ASSIGN_OR_RETURN(auto reply, co_await state_.call<M>(std::move(request)));

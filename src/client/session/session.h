@@ -10,7 +10,7 @@
 #include "common/async.h"
 #include "common/buffer.h"
 #include "common/cluster_clock.h"
-#include "protocol/layout.pb.h"
+#include "protocol/open_path.pb.h"
 #include "protocol/range_set.h"
 #include "protocol/segments.h"
 #include "rpc/network.h"
@@ -194,8 +194,8 @@ struct OpenOptions {
   // round trip per call. Off by default because it is wrong for programs that overwrite another
   // handle's uncommitted bytes; turn it on for those that never do. See journal/write-ordering.md.
   bool relaxed_ordering = false;
-  // From the reply to a STATPATH with `opens_last_step` during the same call of the application.
-  // The open may then take effect at the time of that request.
+  // From the reply to an OPENPATH, or a STATPATH with `opens_last_step`, during the same call of
+  // the application. The open may then take effect at the time of that request.
   LayoutId prefetched_layout_id = 0;
   // If set, the owner of this File's locks, and only their loss fails it. Otherwise the loss of any
   // lock on the file does, because a process may lock one descriptor and use another.
@@ -270,6 +270,8 @@ class Session {
   // Leaves out a last step to which this Session has uncommitted writes. With `needs_leases`, a
   // reply that ends at a regular file may have outdated times and link counts for the directories.
   virtual Task<Result<pb::StatPath::Reply>> call(pb::StatPath::Request request) = 0;
+  // The same for the lookup of an open for writing. The reply's layout has only its id.
+  virtual Task<Result<pb::StatPath::Reply>> call(pb::OpenPath::Request request) = 0;
   virtual Task<Result<pb::MakeNode::Reply>> call(pb::MakeNode::Request request) = 0;
   virtual Task<Result<pb::Link::Reply>> call(pb::Link::Request request) = 0;
   virtual Task<Result<pb::Remove::Reply>> call(pb::Remove::Request request) = 0;

@@ -36,7 +36,7 @@ Task<Result<OpenResult>> SessionState::open_shared_handle(pb::Open::Request requ
 
 Task<std::optional<OpenResult>> SessionState::take_idle_handle(const pb::Open::Request& request,
                                                                const OpenOptions& options) {
-  if (!is_read_only(request) || !request.location().path().empty() ||
+  if (request.truncate() || !may_share_open(request) || !request.location().path().empty() ||
       loss_reporter_.has_pending_reports()) {
     co_return std::nullopt;
   }
@@ -44,7 +44,7 @@ Task<std::optional<OpenResult>> SessionState::take_idle_handle(const pb::Open::R
   if (options.prefetched_layout_id != 0) {
     opened = idle_handles_.take_handle(request, options.prefetched_layout_id);
   }
-  if (!opened && idle_handles_.has_handle(request.location().base_id()) &&
+  if (!opened && is_read_only(request) && idle_handles_.has_handle(request.location().base_id()) &&
       co_await stat_leased_file(request.location())) {
     opened = idle_handles_.take_handle(request, 0);
   }
@@ -58,6 +58,10 @@ Task<Result<OpenResult>> SessionState::open_or_join(pb::Open::Request request,
       use.get_shared() ? use.get_shared()->get_handle() : nullptr;
   CO_ASSIGN_OR_RETURN(OpenedHandle opened, co_await open_handle(request, options, joined));
   if (opened.handle != joined) use = share_handle(request, options, std::move(opened.handle));
+  // The call may have prefetched this layout and then lost track of it.
+  if (joined && use.get_shared()->get_handle() == joined) {
+    idle_handles_.take_handle(request, joined->get_layout().get_id());
+  }
   co_return OpenResult{std::move(use), std::move(opened.attributes)};
 }
 

@@ -80,6 +80,18 @@ class SessionState {
     }
   }
 
+  // Sends a STATPATH or OPENPATH. A layout that it grants waits in the idle handles for its open.
+  template <typename Request>
+  Task<Result<pb::StatPath::Reply>> look_up_path(Request request) {
+    const ActivityLabel label = take_label(request);
+    const ActivityRecorder::Timer timer(activity_, label, pb::CALL_METADATA);
+    CO_ASSIGN_OR_RETURN(PathLookup lookup, co_await path_sharer_.run_request(
+                                               request.GetTypeName() + request.SerializeAsString(),
+                                               [&] { return send_lookup(request); }));
+    if (lookup.opened)
+      idle_handles_.add_handle(std::move(*lookup.opened), request.context().credentials());
+    co_return std::move(lookup.reply);
+  }
   // These two use and fill the name cache.
   Task<Result<pb::StatPath::Reply>> stat_path(pb::StatPath::Request request);
   Task<Result<pb::ReadDirectory::Reply>> read_directory(pb::ReadDirectory::Request request);
@@ -102,10 +114,10 @@ class SessionState {
   [[nodiscard]] bool has_uncommitted_writes() const;
 
  private:
-  // The reply to a STATPATH, and the handle that it has opened, if any.
+  // The reply to a STATPATH or OPENPATH, and the handle that it has opened, if any.
   struct PathLookup {
     pb::StatPath::Reply reply;
-    SharedHandle::Use use;
+    std::optional<OpenResult> opened;
   };
 
   template <typename Request>
@@ -124,7 +136,11 @@ class SessionState {
   // Returns the number for finish_open(). Surround each request that may grant a layout with them.
   uint64_t begin_open();
   void finish_open(uint64_t open_number);
-  Task<Result<PathLookup>> send_stat_path(const pb::StatPath::Request& request);
+  Task<Result<PathLookup>> send_lookup(const pb::StatPath::Request& request);
+  Task<Result<PathLookup>> send_lookup(pb::OpenPath::Request request);
+  Result<OpenResult> accept_prefetched_open(const Attempt& attempt,
+                                            const pb::Open::Request& request,
+                                            pb::Open::Reply& reply, SharedHandle::Use offered);
   Task<std::optional<OpenResult>> take_idle_handle(const pb::Open::Request& request,
                                                    const OpenOptions& options);
   Task<Result<OpenResult>> open_or_join(pb::Open::Request request, OpenOptions options);

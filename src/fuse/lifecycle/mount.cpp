@@ -99,6 +99,9 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
   file_system.crash_watchdog.set_mount_device(root.device);
   file_system.lost_locks.set_device(root.device);
   file_system.path_prefetcher.set_device(root.device);
+  for (const std::string& flag : options.kernel_flags) {
+    if (flag == "ro" || flag == "rw") file_system.path_prefetcher.set_read_only(flag == "ro");
+  }
   RealRuntime& runtime = file_system.context.get_runtime();
   InterruptMonitor interrupt_monitor(fuse_session_fd(session), operation_timeout, [&] {
     uint64_t count = 0;

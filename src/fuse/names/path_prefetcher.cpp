@@ -11,6 +11,8 @@
 namespace leasefs::fuse {
 namespace {
 
+constexpr Duration kMaxParentCheckDelay = 50ms;
+
 // Returns the components of `path`, without those for which the kernel stays in its directory.
 std::vector<std::string> split_path(std::string_view path) {
   std::vector<std::string> names;
@@ -36,6 +38,7 @@ bool is_step(const PrefetchedPath& path, size_t index, FileId file_id) {
 bool is_second_parent_check(const PrefetchedPath& path, pid_t thread_id, FileId directory_id) {
   const size_t parent_index = path.names.size() - 1;
   return path.call.changes_entry && !path.has_repeated_parent &&
+         std::chrono::steady_clock::now() - path.step_time < kMaxParentCheckDelay &&
          path.lookup_count >= std::max<size_t>(parent_index, 1) &&
          is_step(path, parent_index, directory_id) && read_system_call(thread_id) == path.call.call;
 }
@@ -49,6 +52,13 @@ bool is_next_lookup(const PrefetchedPath& path, FileId directory_id, std::string
 
 void PathPrefetcher::keep_path(const Request& request) {
   if (request.get_prefetched_path()) store_path(request, request.get_prefetched_path());
+}
+
+void PathPrefetcher::keep_path_during_call(const Request& request) {
+  const std::shared_ptr<PrefetchedPath>& path = request.get_prefetched_path();
+  if (path && path->reply.has_layout() && path->lookup_count == path->names.size() &&
+      read_system_call(request.get_thread_id()) == path->call.call)
+    store_path(request, path);
 }
 
 std::optional<pb::Attributes> PathPrefetcher::get_directory(const Request& request,
@@ -134,12 +144,23 @@ std::shared_ptr<PrefetchedPath> PathPrefetcher::fetch_path(const Request& reques
   if (names.empty()) return nullptr;
   const uint64_t change_count = change_count_;
   const LocalTime fetch_time = std::chrono::steady_clock::now();
-  pb::StatPath::Request message;
-  *message.mutable_location() = make_location(directory_id, absl::StrJoin(names, "/"));
-  message.set_opens_last_step(call.opens_for_reading && !has_parent_name);
-  // The cache lacks the times of directories, so none of them may be the result of the call.
-  message.set_needs_leases(is_whole_path && !has_parent_name && !call.changes_entry);
-  auto reply = request.call(std::move(message));
+  const pb::Location location = make_location(directory_id, absl::StrJoin(names, "/"));
+  const bool is_exact_path = is_whole_path && !has_parent_name;
+  Result<pb::StatPath::Reply> reply;
+  if (call.writing_open_flags && is_exact_path && !is_read_only_) {
+    pb::OpenPath::Request message;
+    *message.mutable_location() = location;
+    message.set_read((*call.writing_open_flags & O_ACCMODE) == O_RDWR);
+    message.set_append((*call.writing_open_flags & O_APPEND) != 0);
+    reply = request.call(std::move(message));
+  } else {
+    pb::StatPath::Request message;
+    *message.mutable_location() = location;
+    message.set_opens_last_step(call.opens_for_reading && !has_parent_name);
+    // The cache lacks the times of directories, so none of them may be the result of the call.
+    message.set_needs_leases(is_exact_path && !call.changes_entry);
+    reply = request.call(std::move(message));
+  }
   if (!reply || reply->steps().empty()) return nullptr;
   return std::make_shared<PrefetchedPath>(PrefetchedPath{
       std::move(call), std::move(names), std::move(*reply), change_count, fetch_time});
@@ -148,6 +169,7 @@ std::shared_ptr<PrefetchedPath> PathPrefetcher::fetch_path(const Request& reques
 void PathPrefetcher::store_path(const Request& request, std::shared_ptr<PrefetchedPath> path) {
   // The thread of an abandoned request has gone on to another system call.
   if (ActiveRequest::get_current().is_abandoned()) return;
+  path->step_time = std::chrono::steady_clock::now();
   paths_.store_value(request.get_thread_id(), std::move(path));
 }
 

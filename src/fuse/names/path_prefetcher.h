@@ -24,6 +24,7 @@ struct PrefetchedPath {
   pb::StatPath::Reply reply;  // names[i] leads from step `i` to step `i + 1`.
   uint64_t change_count = 0;  // Of this mount's entries, before the request.
   LocalTime fetch_time;       // Before the request.
+  LocalTime step_time;        // Of the last request that it has answered.
   size_t lookup_count = 0;    // The names that the kernel has looked up.
   bool has_repeated_parent = false;
 };
@@ -37,12 +38,16 @@ class PathPrefetcher {
 
   // Call it before the first request.
   void set_device(dev_t device) { device_ = device; }
+  // The same. The kernel of a read-only mount refuses opens for writing, so none is prefetched.
+  void set_read_only(bool is_read_only) { is_read_only_ = is_read_only; }
   // Call it at the start of each request. The result may be null.
   std::shared_ptr<PrefetchedPath> take_path(pid_t thread_id) {
     return paths_.take_value(thread_id).value_or(nullptr);
   }
   // For a GETATTR that the preceding lookup answers, and for the GETXATTR of an ACL.
   void keep_path(const Request& request);
+  // For a GETATTR of the last step that needs a STAT of its own, so that the OPEN finds its layout.
+  void keep_path_during_call(const Request& request);
   // For any other GETATTR of a directory. This and the next function return nothing if the request
   // needs a STAT of its own.
   std::optional<pb::Attributes> get_directory(const Request& request, FileId directory_id);
@@ -63,8 +68,10 @@ class PathPrefetcher {
 
   std::string mount_prefix_;
   dev_t device_ = 0;
-  // The lifetime only bounds the wait between two requests of one system call.
-  NextRequestCache<std::shared_ptr<PrefetchedPath>> paths_{50ms};
+  bool is_read_only_ = false;
+  // The lifetime only bounds the wait between two requests of one system call. The kernel looks up
+  // a missing name for one thread at a time, so each expired path would delay all later threads.
+  NextRequestCache<std::shared_ptr<PrefetchedPath>> paths_{30s};
   std::atomic<uint64_t> change_count_ = 0;
   // By the hash of an entry, change_count_ after its last change.
   std::array<std::atomic<uint64_t>, 4096> last_changes_{};

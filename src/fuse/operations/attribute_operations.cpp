@@ -79,7 +79,10 @@ Result<pb::Attributes> prefetch_or_fetch_attributes(const Request& request, fuse
     auto attributes = file_system.path_prefetcher.get_directory(request, get_file_id(inode));
     if (attributes) return std::move(*attributes);
   }
-  return fetch_committed_attributes(request, inode);
+  auto attributes = fetch_committed_attributes(request, inode);
+  if (attributes && S_ISREG(attributes->mode()))
+    file_system.path_prefetcher.keep_path_during_call(request);
+  return attributes;
 }
 
 Result<pb::Attributes> get_inode_attributes(const Request& request, fuse_ino_t inode,
@@ -90,10 +93,12 @@ Result<pb::Attributes> get_inode_attributes(const Request& request, fuse_ino_t i
   }
   const auto open_inode = request.get_file_system().open_files.find_inode(inode);
   if (open_inode && open_inode->may_be_modified) {
-    return mark_missing_as_stale(seeking_handle == nullptr &&
-                                         read_attribute_use(request) == AttributeUse::kOpen
-                                     ? fetch_attributes(request, make_location(inode))
-                                     : fetch_durable_attributes(request, inode, seeking_handle));
+    if (seeking_handle != nullptr || read_attribute_use(request) != AttributeUse::kOpen) {
+      return mark_missing_as_stale(fetch_durable_attributes(request, inode, seeking_handle));
+    }
+    auto attributes = fetch_attributes(request, make_location(inode));
+    request.get_file_system().path_prefetcher.keep_path_during_call(request);
+    return mark_missing_as_stale(std::move(attributes));
   }
   NodeTable& nodes = request.get_file_system().nodes;
   Result<pb::Attributes> attributes = prefetch_or_fetch_attributes(request, inode);

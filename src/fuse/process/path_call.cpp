@@ -18,11 +18,14 @@ struct PathArgument {
   size_t index = 0;
   bool changes_entry = false;
   bool opens_for_reading = false;
+  std::optional<int> writing_open_flags;
 };
 
 PathArgument describe_open(size_t index, uint64_t flags) {
   constexpr uint64_t kOtherUses = O_ACCMODE | O_CREAT | O_TRUNC | O_DIRECTORY | O_PATH;
-  return {index, (flags & O_CREAT) != 0, (flags & kOtherUses) == O_RDONLY};
+  const uint64_t use = flags & (kOtherUses | O_EXCL) & ~uint64_t{O_CREAT};
+  return {index, (flags & O_CREAT) != 0, (flags & kOtherUses) == O_RDONLY,
+          use == O_WRONLY || use == O_RDWR ? std::optional(static_cast<int>(flags)) : std::nullopt};
 }
 
 std::optional<PathArgument> find_path_argument(const SystemCall& call) {
@@ -105,7 +108,11 @@ std::optional<PathCall> read_path_call(pid_t thread_id) {
   if (!call || !argument) return std::nullopt;
   std::optional<std::string> path = read_string(thread_id, call->arguments.at(argument->index));
   if (!path) return std::nullopt;
-  return PathCall{*call, std::move(*path), argument->changes_entry, argument->opens_for_reading,
+  return PathCall{*call,
+                  std::move(*path),
+                  argument->changes_entry,
+                  argument->opens_for_reading,
+                  argument->writing_open_flags,
                   argument->index == 0 ? AT_FDCWD : static_cast<int>(call->arguments[0])};
 }
 

@@ -14,7 +14,8 @@ struct PathCall {
   std::string path;            // The first one, if the call has two.
   bool changes_entry = false;  // The call may create or remove the last component.
   bool opens_for_reading = false;
-  int directory_descriptor = AT_FDCWD;  // Where a relative path starts.
+  std::optional<int> writing_open_flags;  // Of an open for writing that keeps an existing file.
+  int directory_descriptor = AT_FDCWD;    // Where a relative path starts.
 };
 
 // Returns nothing if the call has no path, or the mount may not trace the thread. It can wait for a

@@ -57,12 +57,19 @@ Request::Request(fuse_req_t raw, CallerCheck& caller_check)
 void Request::store_lookup(const pb::Attributes& attributes) const {
   const std::optional<SystemCall> call = read_system_call(get_thread_id());
   if (!call || call->number == kNoSystemCall || ActiveRequest::get_current().is_abandoned()) return;
-  file_system_.lookup_cache.store_value(get_thread_id(), {attributes, fetch_time_, *call});
+  file_system_.lookup_cache.store_value(
+      get_thread_id(), {attributes, fetch_time_, *call, std::chrono::steady_clock::now()});
 }
 
 const pb::Attributes* Request::find_preceding_lookup(FileId file_id) const {
   if (!preceding_lookup_) return nullptr;
-  const auto& [attributes, fetch_time, call] = *preceding_lookup_;
+  const auto& [attributes, fetch_time, call, reply_time] = *preceding_lookup_;
+  // A repetition of the call can start with a GETATTR of the directory at which it has ended.
+  constexpr Duration kMaxDirectoryDelay = 2ms;
+  if (!S_ISREG(attributes.mode()) &&
+      std::chrono::steady_clock::now() - reply_time >= kMaxDirectoryDelay) {
+    return nullptr;
+  }
   const bool is_usable = attributes.file_id() == file_id &&
                          file_system_.open_files.may_reuse_attributes(attributes, fetch_time) &&
                          read_system_call(get_thread_id()) == call;

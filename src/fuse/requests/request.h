@@ -35,6 +35,7 @@ struct CachedLookup {
   pb::Attributes attributes;
   LocalTime fetch_time;
   SystemCall call;
+  LocalTime reply_time;
 };
 
 struct FileSystem {
@@ -52,7 +53,7 @@ struct FileSystem {
   NodeTable nodes;
   // The kernel caches no attributes, so within one open() or stat() it sends LOOKUP and then
   // GETATTR.
-  NextRequestCache<CachedLookup> lookup_cache{2ms};
+  NextRequestCache<CachedLookup> lookup_cache{1s};
   AclCache acl_cache;
   DirectoryLookups directory_lookups;
   JobCache job_cache{context.get_runtime()};

@@ -38,6 +38,9 @@ class LayoutService {
                                                 const pb::LayoutReturn::Request& request);
   Result<pb::LayoutError::Reply> report_error(const Caller& caller,
                                               const pb::LayoutError::Request& request);
+  // True if the shared_layout_id of `request` can serve it on `file`.
+  [[nodiscard]] bool may_join_layout(const Caller& caller, const pb::Open::Request& request,
+                                     const File& file) const;
 
  private:
   Task<Result<pb::LayoutGet::Reply>> execute_layout_get(const Caller& caller,
@@ -49,8 +52,6 @@ class LayoutService {
   };
 
   [[nodiscard]] Status check_open(const Caller& caller, const pb::Open::Request& request) const;
-  [[nodiscard]] bool may_join_layout(const Caller& caller, const pb::Open::Request& request,
-                                     const File& file) const;
   Task<Result<LayoutId>> open_layout(const Caller& caller, const pb::Open::Request& request);
   Result<LayoutId> create_file(const Caller& caller, const pb::Open::Request& request,
                                const ResolvedPath& path);

@@ -7,8 +7,8 @@
 
 #include "protocol/admin.pb.h"
 #include "protocol/data.pb.h"
-#include "protocol/layout.pb.h"
 #include "protocol/link.pb.h"
+#include "protocol/open_path.pb.h"
 
 namespace leasefs::simulation {
 namespace {
@@ -83,6 +83,10 @@ FrameMonitor::FrameMonitor(Simulator& simulator, SimulatedNetwork& network)
 }
 
 void FrameMonitor::observe_layouts(std::function<void(const pb::Layout&)> observer) {
+  observe_replies<pb::OpenPath>(
+      [observer](const auto&, const auto&, const auto& reply, const auto&) {
+        if (reply.open().has_layout()) observer(reply.open().layout());
+      });
   observe_layout_replies<pb::Connect, pb::Renew, pb::Open, pb::LayoutGet, pb::LayoutCommit,
                          pb::LayoutReturn, pb::SyncRead, pb::StatPath>(*this, observer);
 }

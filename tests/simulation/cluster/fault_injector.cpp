@@ -12,10 +12,10 @@ namespace {
 
 constexpr Duration kPollInterval = 20ms;
 constexpr auto kTriggerMethods = std::to_array<uint16_t>(
-    {pb::Write::ID, pb::Confirm::ID, pb::Connect::ID, pb::Open::ID, pb::SetAttributes::ID,
-     pb::LayoutGet::ID, pb::LayoutCommit::ID, pb::LayoutRecall::ID, pb::LayoutReturn::ID,
-     pb::Register::ID, pb::ApplyFences::ID, pb::UpdateReplicas::ID, pb::OpenCopy::ID,
-     pb::FetchExtents::ID});
+    {pb::Write::ID, pb::Confirm::ID, pb::Connect::ID, pb::Open::ID, pb::OpenPath::ID,
+     pb::SetAttributes::ID, pb::LayoutGet::ID, pb::LayoutCommit::ID, pb::LayoutRecall::ID,
+     pb::LayoutReturn::ID, pb::Register::ID, pb::ApplyFences::ID, pb::UpdateReplicas::ID,
+     pb::OpenCopy::ID, pb::FetchExtents::ID});
 
 template <typename T>
 std::vector<Machine*> list_pointers(const std::vector<std::unique_ptr<T>>& machines) {

@@ -38,6 +38,23 @@ uint64_t find_lowest_size(const std::vector<ByteRange>& ranges, uint64_t byte_co
   return low;
 }
 
+// As on a mount: the lookup opens the file, and the open by id takes that layout.
+Task<Result<std::shared_ptr<client::File>>> open_after_lookup(client::Session& session,
+                                                              pb::Open::Request request) {
+  pb::OpenPath::Request lookup;
+  *lookup.mutable_location() = request.location();
+  lookup.set_read(request.read());
+  CO_ASSIGN_OR_RETURN(const auto path, co_await session.call(lookup));
+  if (path.has_layout() && !path.steps().empty()) {
+    pb::Open::Request by_id = request;
+    by_id.clear_location();
+    by_id.mutable_location()->set_base_id(path.steps().rbegin()->file_id());
+    auto file = co_await session.open(by_id, {.prefetched_layout_id = path.layout().layout_id()});
+    if (file) co_return file;
+  }
+  co_return co_await session.open(request);
+}
+
 }  // namespace
 
 Task<Status> stat_file(RecordedSession session, std::string path) {
@@ -68,7 +85,7 @@ Task<Status> truncate_path(RecordedSession session, std::string path, uint64_t s
 
 Task<Result<RecordedFile>> RecordedFile::open_file(RecordedSession session,
                                                    pb::Open::Request request,
-                                                   client::OpenOptions options) {
+                                                   client::OpenOptions options, bool uses_lookup) {
   FileHistory& history = session.recorder.get_history(request.location().path());
   const Tick start = session.recorder.advance_tick();
   Call call{.session_id = session.id, .handle_id = start, .start = start};
@@ -76,7 +93,9 @@ Task<Result<RecordedFile>> RecordedFile::open_file(RecordedSession session,
                 options.relaxed_ordering);
   Mutation* truncation =
       request.truncate() ? &history.add_mutation({Mutation::Kind::kTruncate, call}) : nullptr;
-  CO_ASSIGN_OR_RETURN(auto handle, co_await session.session.open(request, options));
+  auto open = uses_lookup ? open_after_lookup(session.session, request)
+                          : session.session.open(request, options);
+  CO_ASSIGN_OR_RETURN(auto handle, co_await open);
 
   RecordedFile file(session, history, std::move(handle));
   call.file_id = file.file_->get_file_id();

@@ -49,8 +49,10 @@ class RecordedFile {
     std::string bytes;
   };
 
+  // With `uses_lookup`, an OPENPATH precedes the open, which must be for writing.
   static Task<Result<RecordedFile>> open_file(RecordedSession session, pb::Open::Request request,
-                                              client::OpenOptions options = {});
+                                              client::OpenOptions options = {},
+                                              bool uses_lookup = false);
 
   [[nodiscard]] client::File& get_file() const { return *file_; }
   [[nodiscard]] bool is_writable() const { return is_writable_; }

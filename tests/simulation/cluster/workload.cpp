@@ -77,7 +77,7 @@ Task<> Workload::set_erasure_coding(Node& node, client::Session& session) {
 Task<> Workload::run_application(ClientMachine& machine) {
   co_await set_erasure_coding(machine.get_node(), *machine.get_session());
   const RecordedSession session{recorder_, *machine.get_session()};
-  for (uint64_t count = random_.draw_integer(1, 2); count > 0; --count) {
+  for (uint64_t count = random_.draw_value({1, 1, 2, 2, 5}); count > 0; --count) {
     machine.spawn_task(run_file_calls(machine.get_node(), session));
   }
   co_await run_namespace_calls(machine.get_node(), session);
@@ -166,8 +166,10 @@ Task<Status> Workload::use_handle(Node& node, RecordedSession session) {
   if (random_.draw_boolean()) request.mutable_striping()->set_compression(pb::COMPRESSION_ALWAYS);
   if (random_.draw_boolean(0.2)) request.set_iomode(pb::IOMODE_READ);
   const client::OpenOptions open_options{random_.draw_boolean(options_.relaxed_probability)};
-  CO_ASSIGN_OR_RETURN(RecordedFile file,
-                      co_await RecordedFile::open_file(session, request, open_options));
+  const bool uses_lookup = request.write() && !request.truncate() &&
+                           !open_options.relaxed_ordering && random_.draw_boolean(0.3);
+  CO_ASSIGN_OR_RETURN(RecordedFile file, co_await RecordedFile::open_file(
+                                             session, request, open_options, uses_lookup));
 
   Status status;
   for (uint64_t count = random_.draw_integer(0, kMaxCallsPerHandle);
