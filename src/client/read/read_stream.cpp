@@ -179,11 +179,15 @@ void ReadStream::record_range(ByteRange range) {
 // Called for a read that the queue does not cover.
 void ReadStream::adopt_prediction(ByteRange range) {
   const bool has_unread_ranges = read_position_ < queued_bytes_;
-  has_mispredicted_ = has_mispredicted_ || has_unread_ranges;
+  const WritePatterns& prediction = detector_.get_prediction();
+  // The rows of a first tile look like a stride that continues. That does not recur.
+  const bool has_found_tiles = !prediction.empty() && prediction.front().row_count > 1 &&
+                               !patterns_.empty() && patterns_.front().row_count == 1;
+  has_mispredicted_ = has_mispredicted_ || (has_unread_ranges && !has_found_tiles);
   if (has_unread_ranges || detector_.get_match_count() == 0) run_bytes_ = read_length_;
   clear_queue();
-  if (!is_ascending(detector_.get_prediction())) return;
-  patterns_ = detector_.get_prediction();
+  if (!is_ascending(prediction)) return;
+  patterns_ = prediction;
   advance_windows(patterns_, range.end);
 }
 

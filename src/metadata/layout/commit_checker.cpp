@@ -37,15 +37,30 @@ CommitChecker::CommitChecker(Term& term, DataServers& servers)
   });
 }
 
+CommitChecker::WritableStripe CommitChecker::unite_stripes(const SparseArray<WritableStripe>& stripes) {
+  absl::btree_set<ServerId> server_ids;
+  uint64_t changed_epoch = 0;
+  for (const auto& entry : stripes.get_entries()) {
+    server_ids.insert(entry.value.server_ids.begin(), entry.value.server_ids.end());
+    changed_epoch = std::max(changed_epoch, entry.value.changed_epoch);
+  }
+  return {{server_ids.begin(), server_ids.end()}, changed_epoch};
+}
+
 CommitChecker::Outcome CommitChecker::check_stripes(const File& file,
                                                     const pb::LayoutCommit::Request& request,
                                                     std::span<const IndexedCount> batch_counts) {
-  SparseArray<WritableStripe> uncached_stripes(file.stripes.size());
-  SparseArray<WritableStripe>& cached_stripes =
+  FileStripes uncached(file.stripes.size());
+  FileStripes& cached =
       file.writer_ids.size() > 1
           ? stripes_with_quorum_.try_emplace(file.id, file.stripes.size()).first->second
-          : uncached_stripes;
+          : uncached;
   Acknowledgements acknowledgements = classify_servers(state_, request);
+  const auto is_current = [&](ServerId id) { return acknowledgements[id] == Acknowledgement::kCurrent; };
+  if (cached.union_of_all && cached.union_of_all->changed_epoch <= request.known_epoch() &&
+      std::ranges::all_of(cached.union_of_all->server_ids, is_current)) {
+    return {};
+  }
   Outcome outcome;
   const auto check_stripe = [&](const WritableStripe& stripe) {
     if (stripe.changed_epoch > request.known_epoch()) outcome.is_acknowledged = false;
@@ -60,7 +75,7 @@ CommitChecker::Outcome CommitChecker::check_stripes(const File& file,
     }
   };
   for (const IndexedCount& entry : batch_counts) {
-    if (const WritableStripe* stripe = cached_stripes.find_element(entry.index)) {
+    if (const WritableStripe* stripe = cached.stripes.find_element(entry.index)) {
       check_stripe(*stripe);
       continue;
     }
@@ -71,10 +86,13 @@ CommitChecker::Outcome CommitChecker::check_stripes(const File& file,
     }
     check_stripe(stripe);
     if (has_commit_quorum(servers_, file, placement)) {
-      cached_stripes.edit_element(entry.index) = std::move(stripe);
+      cached.stripes.edit_element(entry.index) = std::move(stripe);
     } else if (!outcome.stripe_without_quorum) {
       outcome.stripe_without_quorum = entry.index;
     }
+  }
+  if (&cached != &uncached && !cached.union_of_all && cached.stripes.get_entries().size() == file.stripes.size()) {
+    cached.union_of_all = unite_stripes(cached.stripes);
   }
   return outcome;
 }

@@ -30,11 +30,20 @@ class CommitChecker {
     absl::InlinedVector<ServerId, 4> server_ids;
     uint64_t changed_epoch = 0;
   };
+  struct FileStripes {
+    explicit FileStripes(uint32_t stripe_count) : stripes(stripe_count) {}
+
+    SparseArray<WritableStripe> stripes;
+    // Once `stripes` has all: their servers and their highest changed_epoch.
+    std::optional<WritableStripe> union_of_all;
+  };
+
+  static WritableStripe unite_stripes(const SparseArray<WritableStripe>& stripes);
 
   const State& state_;
   const DataServers& servers_;
   // Of files with several writers.
-  absl::flat_hash_map<FileId, SparseArray<WritableStripe>> stripes_with_quorum_;
+  absl::flat_hash_map<FileId, FileStripes> stripes_with_quorum_;
 };
 
 }  // namespace leasefs::metadata

@@ -6,6 +6,7 @@
 namespace leasefs::metadata {
 namespace {
 
+constexpr size_t kRecordsPerCacheLine = 64 / sizeof(PendingRecord);
 // Estimates of snapshot bytes.
 constexpr uint64_t kBytesPerWrittenStripe = 4;
 constexpr uint64_t kBytesPerExplicitStripe = 2;
@@ -162,7 +163,8 @@ void RecordApplier::append_records(File& file, StripeRecord record,
     } else {
       ++stripe->version;
     }
-    stripe->records.push_back({row, entry.count});
+    // Each stripe's records fill other cache lines, too many for the hardware's prefetcher.
+    __builtin_prefetch(&stripe->records.emplace_back(row, entry.count) + kRecordsPerCacheLine, 1);
     if (needs_padding) pad_legacy_stripe(file, entry.index, *stripe);
   }
 }
