@@ -18,6 +18,8 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 from support.rate_limited_cluster import start_rate_limited_cluster  # noqa: E402
 
 MIB = 1 << 20
+# Until the servers have written their manifests and freed their preallocated space.
+SEAL_SECONDS = 7
 
 
 def measure_step(cluster: Any, run_step: Callable[[], object]) -> dict[str, float]:
@@ -37,15 +39,19 @@ def measure_copies(cluster: Any, options: argparse.Namespace) -> dict[str, objec
                random.getrandbits(32)]
     if options.data_file:
         command += ["--data-file", options.data_file]
+    if options.erasure_coding:
+        cluster.run_command("striping", "set", "/", "--erasure-coding", options.erasure_coding)
     result = cluster.run_json_command(*command, "--keep")
     usage = cluster.run_json_command("du", "--stored", "/run")
+    time.sleep(SEAL_SECONDS)
+    used_bytes = sum(server["used_bytes"] for server in cluster.get_status()["data_servers"])
 
     drain = measure_step(cluster, lambda: cluster.run_command("drain", "--wait", "ds0"))
     cluster.kill_nodes("ds1")
     cluster.wait_for_server_state("ds1", "down")
     repair = measure_step(cluster, cluster.wait_until_healthy)
     return {"data": result["data"], "stored_bytes": usage["stored_bytes"],
-            "drain": drain, "repair": repair,
+            "used_share": round(used_bytes / (options.size_mib * MIB), 3), "drain": drain, "repair": repair,
             "verified": cluster.run_json_command(*command, "--verify-only")["verified"]}
 
 
@@ -56,6 +62,7 @@ def main() -> None:
     parser.add_argument("--size-mib", type=int, default=768)
     parser.add_argument("--pattern", default="segmented")
     parser.add_argument("--data-file", help="real data; by default it is incompressible")
+    parser.add_argument("--erasure-coding", metavar="K+M", help="in place of two mirrors")
     options = parser.parse_args()
     with contextlib.ExitStack() as stack:
         cluster = start_rate_limited_cluster(stack, "/dev/shm", options.servers,

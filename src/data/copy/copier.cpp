@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <bit>
-
 #include "data/copy/local_repair.h"
 #include "data/replica/compaction.h"
 #include "data/replica/data_verification.h"
@@ -296,6 +294,8 @@ Task<Status> Copier::copy_shard_batches(Round& round, ShardCopy& copy, ShardSour
   const Assignment assignment = round.target.replica.get_assignment();
   const uint32_t own_index = round.target.replica.get_key().shard_index;
   Status status;
+  // It holds at the start if all peers are deemed down, but one of them may have answered.
+  round.result.has_enough_sources = false;
   auto next_source = sources.begin();
   // The shards whose peers have every batch that a client may have freed.
   ShardMask reliable_shards = 0;
@@ -303,6 +303,7 @@ Task<Status> Copier::copy_shard_batches(Round& round, ShardCopy& copy, ShardSour
     const bool has_replica = peer.reply->session_id() != 0;
     if (has_replica) {
       const Status outcome = co_await copy.copy_batches(*next_source++);
+      if (has_error(outcome, ErrorCode::kNoSpace)) co_return outcome;
       if (!outcome) {
         status = make_peer_error(peer.server_name, outcome.error());
         continue;
@@ -315,8 +316,7 @@ Task<Status> Copier::copy_shard_batches(Round& round, ShardCopy& copy, ShardSour
       reliable_shards |= get_shard_bit(peer.shard_index);
     }
   }
-  if ((reliable_shards & get_shard_bit(own_index)) != 0 ||
-      std::cmp_greater_equal(std::popcount(reliable_shards), assignment.data_shard_count)) {
+  if (can_restore_shard(reliable_shards, own_index, assignment.data_shard_count)) {
     round.required_source_ids.clear();
   }
   round.update_result();

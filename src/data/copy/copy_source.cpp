@@ -255,9 +255,14 @@ CopySource::Outcome<pb::FetchFragments> CopySource::handle_fetch_fragments(
                     .intersect({0, found->second->fragment->geometry.get_row_count()})};
     byte_count += fragment.get_size();
   }
-  CO_RETURN_IF_ERROR(admit_transfer(byte_count, call.request.is_background()));
-  const StorePointer store = session->store;
-  IntactCells cells = co_await read_intact_cells(*store, fragments);
+  IntactCells cells;
+  if (call.request.omits_payload()) {
+    remove_damaged_rows({}, fragments);
+  } else {
+    CO_RETURN_IF_ERROR(admit_transfer(byte_count, call.request.is_background()));
+    const StorePointer store = session->store;
+    cells = co_await read_intact_cells(*store, fragments);
+  }
   pb::FetchFragments::Reply reply;
   reply.mutable_chunk_checksums()->Add(cells.data.chunk_checksums.begin(),
                                        cells.data.chunk_checksums.end());

@@ -43,17 +43,50 @@ std::optional<Buffer> decode_cell(RowCodec& codec, const StoredFragment& fragmen
   return Buffer::copy_from(cells[fragment.shard_index]);
 }
 
+pb::FetchFragments::Request encode_fetch_request(const FragmentRowsList& fragments) {
+  pb::FetchFragments::Request request;
+  for (const FragmentRows& fragment : fragments) {
+    const BatchId id = fragment.payload->fragment->batch_id;
+    pb::FetchFragments::Rows& message = *request.add_batches();
+    message.set_layout_id(id.layout_id);
+    message.set_transaction(id.transaction);
+    message.set_sequence(id.sequence);
+    fragment.rows.encode_ranges(*message.mutable_rows());
+  }
+  return request;
+}
+
+// Returns the `rows` that the cells of `holders`, by row, determine on the shard of `fragment`.
+RangeSet select_obtainable_rows(const StoredFragment& fragment, const RangeSet& rows,
+                                std::span<const ShardMask> holders) {
+  const RedundancyScheme scheme = fragment.geometry.scheme;
+  RangeSet obtainable;
+  visit_rows(rows, [&](uint32_t row) {
+    ShardMask known_shards = holders[row];
+    for (uint32_t index = 0; index < scheme.data_shard_count; ++index) {
+      if (fragment.geometry.get_cell_size(index, row) == 0) known_shards |= get_shard_bit(index);
+    }
+    if (can_restore_shard(known_shards, fragment.shard_index, scheme.data_shard_count)) {
+      obtainable.add_range({row, row + 1});
+    }
+  });
+  return obtainable;
+}
+
 }  // namespace
 
 struct FragmentFetcher::Transfer {
   FragmentDrafts drafts;
-  std::vector<PeerCells> peer_cells;  // One per draft.
+  // These have one element per draft.
+  std::vector<PeerCells> peer_cells;
+  FragmentRowsList needed;  // The rows to fetch.
 
   // Invokes `visit` with the draft's index, the row and count_lacking_cells() of each needed cell.
   template <typename Visitor>
   void visit_needed_cells(Visitor visit) const {
     for (size_t index = 0; index < drafts.size(); ++index) {
-      visit_rows(drafts[index].find_needed_rows(), [&](uint32_t row) {
+      visit_rows(needed[index].rows, [&](uint32_t row) {
+        if (!drafts[index].needs_cell(row)) return;
         visit(index, row,
               count_lacking_cells(drafts[index].get_fragment().geometry, row, peer_cells[index]));
       });
@@ -118,13 +151,18 @@ uint32_t FragmentFetcher::get_amplification() const {
   return has_twin ? 1 : target_.replica.get_assignment().data_shard_count;
 }
 
-Task<Status> FragmentFetcher::fetch_cells(FragmentDrafts& drafts) {
+Task<Status> FragmentFetcher::fetch_cells(FragmentDrafts& drafts, bool is_repair) {
   if (drafts.empty()) co_return Status();
   const auto transfer = std::make_shared<Transfer>(std::move(drafts));
   uint64_t byte_count = 0;
   for (const FragmentDraft& draft : transfer->drafts) {
     transfer->peer_cells.emplace_back(draft.get_fragment().geometry.scheme.get_replica_count());
-    byte_count += draft.original.get_size() * get_amplification();
+    byte_count +=
+        transfer->needed.emplace_back(draft.original.payload, draft.find_needed_rows()).get_size() *
+        get_amplification();
+  }
+  if (is_repair || !has_enough_complete_sources()) {
+    co_await remove_unobtainable_rows(transfer->needed);
   }
   const uint32_t own_index = target_.replica.get_key().shard_index;
   Status status;
@@ -145,31 +183,67 @@ Task<Status> FragmentFetcher::fetch_cells(FragmentDrafts& drafts) {
     spdlog::error("{} rows that were decoded for {} fail their checksums", *failure_count,
                   target_.store.get_log().get_name());
   }
-  for (const ShardSource* source : sources_) {
-    if (status && !source->status && transfer->count_needed_sources() > 0) status = source->status;
-  }
   drafts = std::move(transfer->drafts);
+  const bool is_complete = std::ranges::all_of(
+      drafts, [](const FragmentDraft& draft) { return draft.find_needed_rows().is_empty(); });
+  for (const ShardSource* source : sources_) {
+    if (status && !is_complete) status = source->status;
+  }
   co_return status;
+}
+
+bool FragmentFetcher::has_enough_complete_sources() const {
+  ShardMask shards = 0;
+  for (const ShardSource* source : sources_) {
+    if (source->status && !source->reply.is_incomplete())
+      shards |= get_shard_bit(source->shard_index);
+  }
+  return can_restore_shard(shards, target_.replica.get_key().shard_index,
+                           target_.replica.get_assignment().data_shard_count);
+}
+
+Task<> FragmentFetcher::remove_unobtainable_rows(FragmentRowsList& fragments) {
+  pb::FetchFragments::Request request = encode_fetch_request(fragments);
+  request.set_omits_payload(true);
+  std::vector<std::pair<ShardSource*, Future<Result<rpc::Response<pb::FetchFragments>>>>> calls;
+  for (ShardSource* source : sources_) {
+    if (source->status)
+      calls.emplace_back(source, source->session.call_source<pb::FetchFragments>(request));
+  }
+  std::vector<std::vector<ShardMask>> holders;  // By fragment and row.
+  for (const FragmentRows& fragment : fragments) {
+    holders.emplace_back(fragment.payload->fragment->geometry.get_row_count());
+  }
+  for (auto& call : calls) {
+    ShardSource& source = *call.first;
+    const auto response = co_await call.second;
+    if (!response) source.status = tl::unexpected(response.error());
+    if (!response || response->reply.batches_size() != std::ssize(holders)) continue;
+    for (size_t index = 0; index < holders.size(); ++index) {
+      const RangeSet rows = RangeSet::decode_ranges(response->reply.batches(index).rows());
+      visit_rows(rows.intersect({0, holders[index].size()}),
+                 [&](uint32_t row) { holders[index][row] |= get_shard_bit(source.shard_index); });
+    }
+  }
+  for (size_t index = 0; index < fragments.size(); ++index) {
+    FragmentRows& fragment = fragments[index];
+    fragment.rows =
+        select_obtainable_rows(*fragment.payload->fragment, fragment.rows, holders[index]);
+  }
 }
 
 // Fails only with kRetryLater. Any other error ends the use of the source.
 Task<Status> FragmentFetcher::fetch_from_source(ShardSource& source, Transfer& transfer) {
   const FragmentRowsList requested = transfer.select_rows(source.shard_index);
-  pb::FetchFragments::Request request;
+  pb::FetchFragments::Request request = encode_fetch_request(requested);
   // Only the source of a move serves many targets. Deferring one of k would waste the other
   // replies.
   request.set_is_background(!target_.replica.is_copy_urgent() &&
                             source.shard_index == target_.replica.get_key().shard_index);
   uint64_t byte_count = 0;
   for (const FragmentRows& fragment : requested) {
-    const StoredFragment& description = *fragment.payload->fragment;
-    pb::FetchFragments::Rows& message = *request.add_batches();
-    message.set_layout_id(description.batch_id.layout_id);
-    message.set_transaction(description.batch_id.transaction);
-    message.set_sequence(description.batch_id.sequence);
-    fragment.rows.encode_ranges(*message.mutable_rows());
     for (const ByteRange rows : fragment.rows.get_ranges()) {
-      byte_count += description.geometry.sum_cell_sizes(source.shard_index, rows);
+      byte_count += fragment.payload->fragment->geometry.sum_cell_sizes(source.shard_index, rows);
     }
   }
   if (byte_count == 0) co_return Status();

@@ -2,6 +2,7 @@
 // and else by decoding the rows of the others. Each row may come from different peers.
 #pragma once
 
+#include <bit>
 #include <list>
 
 #include "data/copy/copy_target.h"
@@ -9,6 +10,12 @@
 #include "data/replica/fragment_io.h"
 
 namespace leasefs::data {
+
+// True if the cells that `shards` have of a row determine that of shard `shard_index`.
+inline bool can_restore_shard(ShardMask shards, uint32_t shard_index, uint32_t data_shard_count) {
+  return (shards & get_shard_bit(shard_index)) != 0 ||
+         std::cmp_greater_equal(std::popcount(shards), data_shard_count);
+}
 
 struct ShardSource {
   ShardSource(Runtime& runtime, rpc::ChannelPointer channel, uint32_t shard_index,
@@ -32,13 +39,17 @@ class FragmentFetcher {
   [[nodiscard]] uint32_t get_amplification() const;
   // Adds the needed cells that the sources can supply. Fails if some remain and a source has
   // failed, or with kRetryLater if a source defers the transfer.
-  Task<Status> fetch_cells(FragmentDrafts& drafts);
+  Task<Status> fetch_cells(FragmentDrafts& drafts, bool is_repair = false);
   // True if a source has refused cells that it might supply later.
   [[nodiscard]] bool may_have_missed_bytes() const { return may_have_missed_bytes_; }
 
  private:
   struct Transfer;
 
+  [[nodiscard]] bool has_enough_complete_sources() const;
+  // Asks the sources which rows they store. Rounds repeat for as long as a row is lost, and would
+  // otherwise fetch its remaining cells each time.
+  Task<> remove_unobtainable_rows(FragmentRowsList& fragments);
   Task<Status> fetch_from_source(ShardSource& source, Transfer& transfer);
   Task<Status> add_reply(const ShardSource& source, const FragmentRowsList& requested,
                          rpc::Response<pb::FetchFragments> response, Transfer& transfer);

@@ -137,6 +137,7 @@ Task<Status> ShardCopy::add_extents(StoredExtents page, const pb::ListExtents::R
 }
 
 Task<Status> ShardCopy::repair_fragments() {
+  is_repairing_ = true;
   PayloadReplacements replacements;
   const Status status =
       co_await rebuild_fragments(co_await list_damaged_fragments(target_.store), replacements);
@@ -170,7 +171,7 @@ Task<Status> ShardCopy::transfer_fragments(FragmentRowsList fragments,
                                            PayloadReplacements& replacements) {
   FragmentDrafts drafts = create_drafts(std::move(fragments));
   co_await add_original_cells(target_.store, drafts);
-  const Status status = co_await fetcher_.fetch_cells(drafts);
+  const Status status = co_await fetcher_.fetch_cells(drafts, is_repairing_);
   if (has_error(status, ErrorCode::kRetryLater)) co_return status;
   const uint64_t byte_count = remove_useless_drafts(target_.store, drafts);
   CO_RETURN_IF_ERROR(target_.server.storage.check_copy_space(byte_count));

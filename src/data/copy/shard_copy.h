@@ -37,6 +37,7 @@ class ShardCopy {
   CopyTarget target_;
   FragmentFetcher fetcher_;
   absl::btree_set<BatchId> attempted_batches_;
+  bool is_repairing_ = false;
 };
 
 }  // namespace leasefs::data

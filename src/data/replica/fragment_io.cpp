@@ -8,17 +8,6 @@ namespace {
 // Bounds the descriptions of a transfer, whose fragments may have no bytes.
 constexpr uint64_t kMinBytesPerFragment = 256;
 
-void remove_damaged_rows(const std::vector<uint64_t>& corrupt_chunks, FragmentRowsList& fragments) {
-  const absl::btree_set<uint64_t> positions(corrupt_chunks.begin(), corrupt_chunks.end());
-  for (FragmentRows& fragment : fragments) {
-    visit_rows(std::exchange(fragment.rows, {}), [&](uint32_t row) {
-      if (!is_cell_damaged(positions, *fragment.payload, row)) {
-        fragment.rows.add_range({row, row + 1});
-      }
-    });
-  }
-}
-
 // The bytes of one log entry, and the payloads in it, with positions relative to its start.
 struct PackedDrafts {
   Buffer bytes;
@@ -79,6 +68,17 @@ std::vector<FragmentRowsList> divide_fragments(FragmentRowsList fragments, uint6
     transfers.back().push_back(std::move(fragment));
   }
   return transfers;
+}
+
+void remove_damaged_rows(const std::vector<uint64_t>& corrupt_chunks, FragmentRowsList& fragments) {
+  const absl::btree_set<uint64_t> positions(corrupt_chunks.begin(), corrupt_chunks.end());
+  for (FragmentRows& fragment : fragments) {
+    visit_rows(std::exchange(fragment.rows, {}), [&](uint32_t row) {
+      if (!is_cell_damaged(positions, *fragment.payload, row)) {
+        fragment.rows.add_range({row, row + 1});
+      }
+    });
+  }
 }
 
 Task<IntactCells> read_intact_cells(ReplicaStore& store, FragmentRowsList& fragments) {

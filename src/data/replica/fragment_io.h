@@ -17,6 +17,9 @@ FragmentPayloads list_stored_fragments(const ReplicaImage& image);
 // Divides `fragments` into transfers of about `max_bytes`, without dividing one of them.
 std::vector<FragmentRowsList> divide_fragments(FragmentRowsList fragments, uint64_t max_bytes);
 
+// Removes the rows whose cells are not stored, or lie in `corrupt_chunks`.
+void remove_damaged_rows(const std::vector<uint64_t>& corrupt_chunks, FragmentRowsList& fragments);
+
 struct IntactCells {
   ChecksummedData data;         // The concatenation of the cells.
   bool has_read_error = false;  // Some of the others may be intact.

@@ -61,6 +61,27 @@ TEST_F(ShardRebuildScenario, ARebuildFetchesOnlyLiveRowsFromFourShards) {
   EXPECT_EQ(fetched_bytes, kMiB);
 }
 
+TEST_F(ShardRebuildScenario, RowsOfTooFewShardsAreNotFetchedUntilAnotherOneReturns) {
+  commit_bytes(0, kMiB);
+  close_writer();
+  DataMachine& absent = find_shard(5);
+  absent.crash_process();
+  replace_disks({0, 1});
+  simulator.run_for(100s);
+  EXPECT_EQ(fetched_bytes, 0);
+  absent.start_process();
+  wait_for_rebuild();
+  expect_content_without({2, 3});
+}
+
+TEST_F(ShardRebuildScenario, RowsThatAreLostCauseNoTraffic) {
+  commit_bytes(0, kMiB);
+  close_writer();
+  replace_disks({0, 1, 2});
+  simulator.run_for(100s);
+  EXPECT_EQ(fetched_bytes, 0);
+}
+
 TEST_F(ShardRebuildScenario, AnOldDiskFetchesOnlyWhatItLacks) {
   commit_bytes(0, kMiB);
   simulator.run_for(10s);
