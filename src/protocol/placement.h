@@ -10,6 +10,7 @@ namespace leasefs {
 struct Striping {
   uint32_t stripe_unit = kDefaultStripeUnit;
   uint32_t stripe_count = 1;
+  uint32_t data_shard_count = 1;
 
   [[nodiscard]] uint32_t get_stripe(uint64_t offset) const {
     return offset / stripe_unit % stripe_count;
@@ -33,7 +34,7 @@ struct Placement {
   StripeMap stripes;
 
   [[nodiscard]] Striping get_striping() const {
-    return {stripe_unit, static_cast<uint32_t>(stripes.size())};
+    return {stripe_unit, static_cast<uint32_t>(stripes.size()), scheme.data_shard_count};
   }
   bool operator==(const Placement&) const = default;
 };

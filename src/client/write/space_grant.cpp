@@ -22,13 +22,15 @@ constexpr uint64_t kSequentialGrowthFactor = 8;
 constexpr uint64_t kMinSequentialBytes = 8 * kMiB;
 constexpr Duration kMaxRetryDelay = 100ms;
 
-uint64_t compute_log_bytes(uint64_t length, uint64_t extent_count) {
-  return length + length / kDataBytesPerChecksumByte + extent_count * kBytesPerExtent;
+// A shard has its part of the bytes, and the whole descriptor.
+uint64_t compute_log_bytes(Striping striping, uint64_t length, uint64_t extent_count) {
+  return (length + striping.data_shard_count - 1) / striping.data_shard_count +
+         length / kDataBytesPerChecksumByte + extent_count * kBytesPerExtent;
 }
 
 // Includes the batches that the bytes may start.
-uint64_t add_batch_bytes(uint64_t byte_count) {
-  return byte_count + (byte_count / kBatchSize + 1) * kBytesPerBatch;
+uint64_t add_batch_bytes(Striping striping, uint64_t byte_count) {
+  return byte_count + (byte_count * striping.data_shard_count / kBatchSize + 1) * kBytesPerBatch;
 }
 
 void add_range(Striping striping, uint64_t offset, uint64_t length, StripeBytes& requirement) {
@@ -43,13 +45,14 @@ void add_range(Striping striping, uint64_t offset, uint64_t length, StripeBytes&
   if (length >= round_length) {
     const uint64_t round_count = length / round_length;
     for (uint32_t stripe = 0; stripe < striping.stripe_count; ++stripe) {
-      add_bytes(stripe, compute_log_bytes(round_count * striping.stripe_unit, round_count + 1));
+      add_bytes(stripe,
+                compute_log_bytes(striping, round_count * striping.stripe_unit, round_count + 1));
     }
     length %= round_length;
   }
   while (length > 0) {
     const uint64_t part_length = striping.get_length_in_unit(offset, length);
-    add_bytes(striping.get_stripe(offset), compute_log_bytes(part_length, 1));
+    add_bytes(striping.get_stripe(offset), compute_log_bytes(striping, part_length, 1));
     offset += part_length;
     length -= part_length;
   }
@@ -75,9 +78,10 @@ void add_stripe(pb::SpaceAmount& amount, uint32_t stripe, uint64_t byte_count) {
   amount.add_extra_bytes(byte_count);
 }
 
-void encode_requirement(const StripeBytes& requirement, pb::SpaceAmount& amount) {
+void encode_requirement(Striping striping, const StripeBytes& requirement,
+                        pb::SpaceAmount& amount) {
   for (const auto& [stripe, byte_count] : requirement) {
-    add_stripe(amount, stripe, add_batch_bytes(byte_count));
+    add_stripe(amount, stripe, add_batch_bytes(striping, byte_count));
   }
 }
 
@@ -140,8 +144,8 @@ void SpaceGrant::Charge::add_bytes(uint64_t byte_count) {
   byte_count_ += byte_count;
 }
 
-void SpaceGrant::Charge::add_extent(uint64_t length) {
-  add_bytes(compute_log_bytes(length, 1));
+void SpaceGrant::Charge::add_extent(Striping striping, uint64_t length) {
+  add_bytes(compute_log_bytes(striping, length, 1));
 }
 
 SpaceGrant::SpaceGrant(Layout& layout, Callback send_batches,
@@ -180,10 +184,12 @@ uint64_t SpaceGrant::compute_quota_bytes(const SpaceRequirement& requirement) co
 
 bool SpaceGrant::covers(const SpaceRequirement& requirement) const {
   if (!quota_.covers(compute_quota_bytes(requirement))) return false;
+  const Striping striping = layout_.get_placement()->get_striping();
   return !is_limited_ || std::ranges::all_of(requirement.stripe_bytes, [&](const auto& entry) {
     const auto found = stripes_.find(entry.first);
     const StripeSpace space = found != stripes_.end() ? found->second : StripeSpace();
-    return space.used_bytes + add_batch_bytes(entry.second) <= base_bytes_ + space.extra_bytes;
+    return space.used_bytes + add_batch_bytes(striping, entry.second) <=
+           base_bytes_ + space.extra_bytes;
   });
 }
 
@@ -244,8 +250,10 @@ Task<Status> SpaceGrant::request_space(SpaceRequirement requirement, const Space
     pb::GetSpace::Request request = release_unused_space();
     *request.mutable_write_range() = encode_range(requirement.range);
     request.set_write_bytes(requirement.byte_count);
-    encode_requirement(requirement.stripe_bytes, *request.mutable_required());
-    encode_requirement(predict_requirement(forecast, streams), *request.mutable_desired());
+    const Striping striping = layout_.get_placement()->get_striping();
+    encode_requirement(striping, requirement.stripe_bytes, *request.mutable_required());
+    encode_requirement(striping, predict_requirement(forecast, streams),
+                       *request.mutable_desired());
     CO_ASSIGN_OR_RETURN(const auto reply, co_await send_request(std::move(request)));
     if (reply.has_grant() || !is_limited_) continue;
     if (!layout_.may_keep_waiting(backoff, "space", reply.delay_reason())) {

@@ -19,7 +19,7 @@ namespace leasefs::client {
 class Layout;
 class WriteStreamSet;
 
-// An upper bound of log bytes, by ascending stripe.
+// An upper bound of the log bytes on one replica, by ascending stripe.
 using StripeBytes = absl::InlinedVector<std::pair<uint32_t, uint64_t>, 2>;
 // What one write call needs.
 struct SpaceRequirement {
@@ -68,7 +68,7 @@ class SpaceGrant {
     }
 
     // For a batch: takes over an extent of `length` bytes from the charge of a write call.
-    void add_extent(uint64_t length);
+    void add_extent(Striping striping, uint64_t length);
 
    private:
     friend class SpaceGrant;

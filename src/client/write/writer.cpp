@@ -348,7 +348,7 @@ void Writer::reserve_fragment(PayloadSlice& slice, WritePiece fragment, ClusterT
     batch->space_charge = space_grant_.charge_batch(stripe);
     stager_.charge_batch(stripe);
   }
-  batch->space_charge.add_extent(fragment.bytes.size());
+  batch->space_charge.add_extent(layout_.get_placement()->get_striping(), fragment.bytes.size());
   // No extent may span two units.
   const bool starts_unit = fragment.offset % striping.stripe_unit == 0;
   slice.add_extent(batch, fragment, stamp, starts_unit ? stamp + 1 : merge_floor);
