@@ -4,7 +4,8 @@
 The server has `--cores` cores to itself. Its own network namespace makes flow control apply. The
 kernel's I/O workers share those cores, but are counted apart: on tmpfs they copy each byte, which a
 real device does by DMA. The senders' cores run the TCP receive path. Needs root. Prints one JSON
-object.
+object. With `--batch-size`, leasefs_write_load replaces the checkpoint; the server then verifies the
+checksums, but nothing is read back.
 """
 
 import argparse
@@ -23,6 +24,7 @@ from typing import Any, NamedTuple
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
+from support.build import BINARY  # noqa: E402
 from support.network import enter_private_network  # noqa: E402
 from support.rate_limited_cluster import RateLimitedCluster  # noqa: E402
 
@@ -66,22 +68,35 @@ def start_server(cluster: Any, options: argparse.Namespace, directory: Path) -> 
     os.sched_setaffinity(0, cores[options.cores:] or cores)
 
 
+def run_workload(cluster: Any, options: argparse.Namespace) -> dict[str, Any]:
+    if not options.batch_size:
+        return {"verified": cluster.run_json_command(
+            "bench", "checkpoint", "--no-shared-connections", "--size", options.size, "--clients",
+            options.clients, "--pattern", options.pattern, "--files", options.files)["verified"]}
+    arguments = {"config": cluster.config_path, "size": options.size, "parts": options.parts,
+                 "batch-size": options.batch_size, "connections": options.clients,
+                 "files": options.files, "senders": len(os.sched_getaffinity(0))}
+    subprocess.run([BINARY.parent / "leasefs_write_load",
+                    *(f"--{name}={value}" for name, value in arguments.items())], check=True)
+    return {}
+
+
 def measure_checkpoint(cluster: Any, options: argparse.Namespace) -> dict[str, Any]:
     """Covers the middle 80% of the bytes, which leaves out connecting and verifying."""
     url = f"http://{cluster.read_node_config(NODE)['metrics_address']}/metrics"
     samples = [take_sample(cluster.get_pid(NODE), url)]
-    run = concurrent.futures.ThreadPoolExecutor(1).submit(
-        cluster.run_json_command, "bench", "checkpoint", "--no-shared-connections", "--size",
-        options.size, "--clients", options.clients, "--pattern", options.pattern, "--files",
-        options.files)
+    run = concurrent.futures.ThreadPoolExecutor(1).submit(run_workload, cluster, options)
     while concurrent.futures.wait([run], SAMPLE_INTERVAL_S).not_done:
         samples.append(take_sample(cluster.get_pid(NODE), url))
+    result = run.result()
     start_bytes, end_bytes = samples[0].written_bytes, samples[-1].written_bytes
     first, last = (next(sample for sample in samples
                         if sample.written_bytes >= start_bytes + share * (end_bytes - start_bytes))
                    for share in (0.1, 0.9))
     change = Sample(*(end - start for start, end in zip(first, last)))
-    return {"verified": run.result()["verified"],
+    if options.batch_size:
+        result["batches_per_s"] = round(change.written_bytes / options.batch_size / change.time_s)
+    return {**result,
             "gb_s": round(change.written_bytes / change.time_s / 1e9, 2),
             "busy_cores": round(change.server_cpu_s / change.time_s, 2),
             "gb_per_core_s": round(change.written_bytes / change.server_cpu_s / 1e9, 2),
@@ -101,6 +116,8 @@ def run_command() -> None:
     parser.add_argument("--files", type=int, default=8)
     parser.add_argument("--size", default="8GiB")
     parser.add_argument("--pattern", default="segmented")
+    parser.add_argument("--batch-size", type=int, help="in bytes; each file has eight stripes")
+    parser.add_argument("--parts", type=int, default=4, help="batches of that size per WRITE")
     parser.add_argument("--repeat", type=int, default=2, help="the last checkpoint is reported")
     options = parser.parse_args()
     with contextlib.ExitStack() as stack:

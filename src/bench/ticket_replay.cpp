@@ -12,14 +12,14 @@ namespace {
 // Above any transaction that the ticket's real client uses.
 constexpr uint64_t kReplayTransaction = uint64_t{1} << 40;
 
+}  // namespace
+
 LayoutId get_layout_id(const std::string& ticket) {
   constexpr size_t kMacSize = 16;
   pb::Ticket fields;
   fields.ParseFromString(ticket.substr(0, ticket.size() - kMacSize));
   return fields.layout_id();
 }
-
-}  // namespace
 
 Result<TicketReplayer> TicketReplayer::create(admin::AdminClient& admin_client,
                                               const std::string& path) {

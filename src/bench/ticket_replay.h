@@ -6,6 +6,9 @@
 
 namespace leasefs::bench {
 
+// Does not check the MAC.
+LayoutId get_layout_id(const std::string& ticket);
+
 // Thread-safe.
 class TicketReplayer {
  public:
