@@ -14,8 +14,9 @@ class DiskFile {
  public:
   virtual ~DiskFile() = default;
 
-  // `offset`, and the address and size of each buffer, must be multiples of kBlockSize. After a
-  // crash, each block that was not synced independently holds its old or its new content.
+  // `offset` and the total size must be multiples of kBlockSize. A buffer that is not aligned may
+  // cost a copy. After a crash, each block that was not synced independently holds its old or its
+  // new content.
   virtual Future<Status> write(uint64_t offset, BufferList buffers) = 0;
   // Any `offset` and `length`. The result is shorter only at the end of the file.
   virtual Future<Result<Buffer>> read(uint64_t offset, size_t length) = 0;

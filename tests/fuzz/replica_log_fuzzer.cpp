@@ -61,9 +61,11 @@ Buffer consume_log(FuzzedDataProvider& input) {
                          .replay_position = consume_small_number(input) * kBlockSize})};
   while (blocks.size() <= kMaxGroupCount && input.ConsumeBool()) {
     const uint64_t position = get_total_size(blocks);
-    Group group{.header = {kIdentity, position, input.ConsumeBool() ? position : 0}};
-    const std::array payloads = {consume_entry(input, *group.descriptor.add_entries())};
-    blocks.push_back(concatenate_buffers(encode_group(group, payloads)));
+    const GroupHeader header{kIdentity, position, input.ConsumeBool() ? position : 0};
+    pb::LogEntry entry;
+    const Buffer payload = consume_entry(input, entry);
+    std::array entries = {EncodedEntry(entry, payload)};
+    blocks.push_back(concatenate_buffers(encode_group(header, entries).buffers));
   }
   Buffer log = concatenate_buffers(blocks);
   while (input.remaining_bytes() > 0) {

@@ -1,5 +1,7 @@
 #include "simulation/disk.h"
 
+#include "common/buffer_alignment.h"
+
 namespace leasefs::simulation {
 namespace {
 
@@ -39,10 +41,7 @@ class SimulatedDisk::SimulatedFile : public DiskFile {
 
   Future<Status> write(uint64_t offset, BufferList buffers) override {
     LEASEFS_CHECK(offset % kBlockSize == 0);
-    for (const Buffer& buffer : buffers) {
-      LEASEFS_CHECK(reinterpret_cast<uintptr_t>(buffer.data()) % kBlockSize == 0);
-      LEASEFS_CHECK(buffer.size() % kBlockSize == 0);
-    }
+    buffers = align_buffers(buffers);
     const uint64_t byte_count = get_total_size(buffers);
     return disk_.start_operation<void>(
         [file = *this, offset, buffers = std::move(buffers)](Outcome outcome) {

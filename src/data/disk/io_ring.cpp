@@ -1,5 +1,6 @@
 #include "data/disk/io_ring.h"
 
+#include <absl/container/inlined_vector.h>
 #include <poll.h>
 #include <sched.h>
 #include <sys/eventfd.h>
@@ -31,11 +32,11 @@ IoRing::IoRing(RealRuntime& runtime, const io_uring& ring)
 }
 
 IoRing::~IoRing() {
-  {
-    const MutexLock lock(mutex_);
-    is_stopping_ = true;
-  }
-  wake_thread();
+  MutexLock lock(mutex_);
+  is_stopping_ = true;
+  const Wait wait = std::exchange(wait_, Wait::kNone);
+  lock.unlock();
+  wake_thread(wait);
   thread_.join();
   io_uring_queue_exit(&ring_);
   close(wakeup_descriptor_);
@@ -43,14 +44,15 @@ IoRing::~IoRing() {
 
 void IoRing::submit_operation(std::unique_ptr<Operation> operation) {
   MutexLock lock(mutex_);
-  const bool needs_wakeup = std::exchange(is_waiting_, false);
+  const Wait wait = std::exchange(wait_, Wait::kNone);
   queue_.push_back(std::move(operation));
   lock.unlock();
-  if (needs_wakeup) wake_thread();
+  wake_thread(wait);
 }
 
-void IoRing::wake_thread() const {
-  eventfd_write(wakeup_descriptor_, 1);
+void IoRing::wake_thread(Wait wait) {
+  if (wait == Wait::kRing) eventfd_write(wakeup_descriptor_, 1);
+  if (wait == Wait::kSignal) idle_wakeup_.notify();
 }
 
 void IoRing::run_ring() {
@@ -59,31 +61,42 @@ void IoRing::run_ring() {
   const sched_param parameters{};
   std::ignore = sched_setscheduler(0, SCHED_BATCH, &parameters);
   while (true) {
+    absl::InlinedVector<Operation*, kMaxSubmissionCount> operations;
+    MutexLock lock(mutex_);
+    if (queue_.empty() && running_count_ == 0) {
+      if (is_stopping_) return;
+      wait_ = Wait::kSignal;
+      lock.unlock();
+      idle_wakeup_.wait();
+      continue;
+    }
+    // One entry stays free for the wakeup.
+    const auto can_submit = [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+      return !queue_.empty() && running_count_ + 1 < kQueueDepth;
+    };
+    for (; can_submit() && operations.size() + io_uring_sq_ready(&ring_) < kMaxSubmissionCount;
+         ++running_count_) {
+      operations.push_back(queue_.front().release());
+      queue_.pop_front();
+    }
+    const bool can_submit_more = can_submit();
+    if (queue_.empty()) wait_ = Wait::kRing;  // Otherwise the thread comes back without a wakeup.
+    lock.unlock();
+    for (Operation* operation : operations) {
+      io_uring_sqe* entry = io_uring_get_sqe(&ring_);
+      operation->prepare_entry(*entry);
+      io_uring_sqe_set_data(entry, operation);
+    }
     if (!std::exchange(is_wakeup_armed_, true)) {
       io_uring_sqe* entry = io_uring_get_sqe(&ring_);
       io_uring_prep_poll_add(entry, wakeup_descriptor_, POLLIN);
       io_uring_sqe_set_data(entry, nullptr);
     }
-    bool can_submit_more = false;
-    {
-      const MutexLock lock(mutex_);
-      if (is_stopping_ && queue_.empty() && running_count_ == 0) return;
-      // One entry stays free for the wakeup.
-      for (; !queue_.empty() && running_count_ + 1 < kQueueDepth; ++running_count_) {
-        can_submit_more = io_uring_sq_ready(&ring_) >= kMaxSubmissionCount;
-        if (can_submit_more) break;
-        io_uring_sqe* entry = io_uring_get_sqe(&ring_);
-        queue_.front()->prepare_entry(*entry);
-        io_uring_sqe_set_data(entry, queue_.front().release());
-        queue_.pop_front();
-      }
-      is_waiting_ = queue_.empty();  // Otherwise the thread comes back without a wakeup.
-    }
     const int result = io_uring_submit_and_wait(&ring_, can_submit_more ? 0 : 1);
     LEASEFS_CHECK(result >= 0 || result == -EINTR || result == -EAGAIN || result == -EBUSY);
     {
-      const MutexLock lock(mutex_);
-      is_waiting_ = false;
+      const MutexLock completion_lock(mutex_);
+      wait_ = Wait::kNone;
     }
     reap_completions();
   }
@@ -103,20 +116,24 @@ void IoRing::reap_completions() {
   }
   if (completions.empty()) return;
   running_count_ -= completions.size();
-  // The kernel cancels an operation for which it cannot start a worker thread, as at RLIMIT_NPROC
-  // or pids.max. That says nothing about the disk.
+  std::vector<std::unique_ptr<Operation>> finished;
+  finished.reserve(completions.size());
   for (auto& [operation, result] : completions) {
-    if (result != -ECANCELED) continue;
-    const ssize_t size = operation->run_system_call();
-    result = size < 0 ? -errno : static_cast<int>(size);
+    // The kernel cancels an operation for which it cannot start a worker thread, as at RLIMIT_NPROC
+    // or pids.max. That says nothing about the disk.
+    if (result == -ECANCELED) {
+      const ssize_t size = operation->run_system_call();
+      result = size < 0 ? -errno : static_cast<int>(size);
+    }
+    if (result == -EINTR || result == -EAGAIN || !operation->handle_completion(result)) {
+      submit_operation(std::move(operation));
+    } else {
+      finished.push_back(std::move(operation));
+    }
   }
   runtime_.run_locked([&] {
-    for (auto& [operation, result] : completions) {
-      if (result == -EINTR || result == -EAGAIN || !operation->handle_completion(result)) {
-        submit_operation(std::move(operation));
-      }
-    }
-    completions.clear();
+    for (const auto& operation : finished) operation->deliver_result();
+    finished.clear();
   });
 }
 

@@ -21,9 +21,11 @@ class IoRing {
     // Makes the equivalent system call, where there is no ring or the ring has no worker thread.
     // Returns its result and sets errno.
     virtual ssize_t run_system_call() = 0;
-    // Called under the runtime's mutex with a byte count or -errno. Returns false to be prepared
-    // and submitted again, as after a short transfer.
+    // Takes a byte count or -errno. Returns false to be prepared and submitted again, as after a
+    // short transfer.
     virtual bool handle_completion(int result) = 0;
+    // Called last. Only this one runs under the runtime's mutex.
+    virtual void deliver_result() = 0;
   };
 
   static Result<std::unique_ptr<IoRing>> create(RealRuntime& runtime);
@@ -34,20 +36,25 @@ class IoRing {
   void submit_operation(std::unique_ptr<Operation> operation);
 
  private:
+  // Without running operations the thread waits outside the ring, where the kernel does not count
+  // that as I/O wait.
+  enum class Wait : uint8_t { kNone, kRing, kSignal };
+
   IoRing(RealRuntime& runtime, const io_uring& ring);
 
   void run_ring();
   void reap_completions();
-  void wake_thread() const;
+  void wake_thread(Wait wait);
 
   RealRuntime& runtime_;
   io_uring ring_;
   const int wakeup_descriptor_;
+  ThreadSignal idle_wakeup_;
 
   Mutex mutex_;
   std::deque<std::unique_ptr<Operation>> queue_ ABSL_GUARDED_BY(mutex_);
   // The thread checks `queue_` again only after a wakeup.
-  bool is_waiting_ ABSL_GUARDED_BY(mutex_) = false;
+  Wait wait_ ABSL_GUARDED_BY(mutex_) = Wait::kNone;
   bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
 
   // Used only by the ring's thread.

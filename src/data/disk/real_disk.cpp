@@ -15,6 +15,7 @@
 #include <climits>
 #include <fstream>
 
+#include "common/buffer_alignment.h"
 #include "common/io_vectors.h"
 #include "data/disk/io_ring.h"
 
@@ -37,7 +38,7 @@ std::string get_file_system_id(dev_t device) {
 struct DiskWorkers {
   RealRuntime& runtime;
   std::unique_ptr<IoRing> ring;
-  bool is_in_memory = false;  // The directory is on tmpfs.
+  bool is_in_memory = false;  // The directory is on tmpfs, where a sync has no effect.
   asio::thread_pool metadata_threads{2};
   // Freeing the blocks of a large file can take seconds, and must not delay an open.
   asio::thread_pool reclaim_thread{1};
@@ -48,13 +49,11 @@ struct DiskWorkers {
   void submit_operation(std::unique_ptr<IoRing::Operation> operation) {
     if (ring) return ring->submit_operation(std::move(operation));
     asio::post(transfer_threads, [this, operation = std::move(operation)]() mutable {
-      while (operation) {
-        const ssize_t size = TEMP_FAILURE_RETRY(operation->run_system_call());
-        const int result = size < 0 ? -errno : static_cast<int>(size);
-        runtime.run_locked([&] {
-          if (operation->handle_completion(result)) operation.reset();
-        });
-      }
+      ssize_t size = 0;
+      do {
+        size = TEMP_FAILURE_RETRY(operation->run_system_call());
+      } while (!operation->handle_completion(size < 0 ? -errno : static_cast<int>(size)));
+      runtime.run_locked([&] { std::exchange(operation, nullptr)->deliver_result(); });
     });
   }
 
@@ -111,10 +110,12 @@ class FileOperation : public IoRing::Operation {
   FileOperation(std::shared_ptr<const Descriptors> file, Promise<Result<T>> promise)
       : file_(std::move(file)), promise_(std::move(promise)) {}
 
+  void deliver_result() final { promise_.set_value(std::move(result_)); }
+
  protected:
   [[nodiscard]] const Descriptors& get_file() const { return *file_; }
   bool complete_with(Result<T> result) {
-    promise_.set_value(std::move(result));
+    result_ = std::move(result);
     return true;
   }
   bool fail_with(int error_number, std::string_view operation) {
@@ -125,6 +126,7 @@ class FileOperation : public IoRing::Operation {
  private:
   std::shared_ptr<const Descriptors> file_;
   Promise<Result<T>> promise_;
+  Result<T> result_;
 };
 
 class WriteOperation final : public FileOperation<void> {
@@ -133,16 +135,15 @@ class WriteOperation final : public FileOperation<void> {
                  BufferList buffers)
       : FileOperation(std::move(file), std::move(promise)),
         offset_(offset),
-        buffers_(std::move(buffers)) {
-    for (const Buffer& buffer : buffers_) vectors_.push_back({buffer.data(), buffer.size()});
-    remaining_ = vectors_;
-  }
+        buffers_(std::move(buffers)) {}
 
   void prepare_entry(io_uring_sqe& entry) override {
+    prepare_vectors();
     io_uring_prep_writev(&entry, get_file().get_write_descriptor(), remaining_.data(),
                          std::min<size_t>(remaining_.size(), IOV_MAX), offset_);
   }
   ssize_t run_system_call() override {
+    prepare_vectors();
     return pwritev(get_file().get_write_descriptor(), remaining_.data(),
                    std::min<size_t>(remaining_.size(), IOV_MAX), offset_);
   }
@@ -151,14 +152,30 @@ class WriteOperation final : public FileOperation<void> {
     if (result < 0) return fail_with(-result, "write");
     offset_ += result;
     remaining_ = remaining_.subspan(advance_vectors(remaining_, result));
-    if (remaining_.empty()) return complete_with({});
+    if (remaining_.empty()) {
+      buffers_.clear();
+      aligned_buffers_.clear();
+      return complete_with({});
+    }
     if (result == 0) return fail_with(EIO, "write");
     return false;
   }
 
  private:
+  // Not in the constructor, which runs under the runtime's mutex.
+  void prepare_vectors() {
+    if (!vectors_.empty()) return;
+    const bool is_direct = get_file().direct >= 0;
+    if (is_direct) aligned_buffers_ = align_buffers(buffers_);
+    vectors_.reserve(buffers_.size());
+    for (const Buffer& buffer : is_direct ? aligned_buffers_ : buffers_)
+      vectors_.push_back({buffer.data(), buffer.size()});
+    remaining_ = vectors_;
+  }
+
   uint64_t offset_;
-  BufferList buffers_;
+  BufferList buffers_;  // Kept beside their copies, so that they count against the receive budget.
+  BufferList aligned_buffers_;
   std::vector<iovec> vectors_;
   std::span<iovec> remaining_;
 };
@@ -250,7 +267,9 @@ class RealFile final : public DiskFile {
   Future<Status> prefetch(uint64_t offset, size_t length) override {
     return submit_operation<PrefetchOperation, void>(offset, length);
   }
-  Future<Status> sync() override { return submit_operation<SyncOperation, void>(); }
+  Future<Status> sync() override {
+    return workers_.is_in_memory ? skip_operation() : submit_operation<SyncOperation, void>();
+  }
 
   Future<Status> truncate(uint64_t size) override {
     return workers_.run_blocking(workers_.reclaim_thread, [file = file_, size] {
@@ -259,11 +278,7 @@ class RealFile final : public DiskFile {
   }
   Future<Status> allocate(uint64_t offset, uint64_t length) override {
     // On tmpfs it would take longer than the writes, and block them. See journal/memory-speed.md.
-    if (workers_.is_in_memory) {
-      Promise<Status> promise(workers_.runtime);
-      promise.set_value({});
-      return promise.get_future();
-    }
+    if (workers_.is_in_memory) return skip_operation();
     return workers_.run_blocking(workers_.metadata_threads, [file = file_, offset, length] {
       return check_call(fallocate(file->buffered, 0, offset, length), "allocate space in",
                         file->name);
@@ -271,6 +286,11 @@ class RealFile final : public DiskFile {
   }
 
  private:
+  Future<Status> skip_operation() {
+    const Promise<Status> promise(workers_.runtime);
+    promise.set_value({});
+    return promise.get_future();
+  }
   template <typename Operation, typename T, typename... Arguments>
   Future<Result<T>> submit_operation(Arguments&&... arguments) {
     Promise<Result<T>> promise(workers_.runtime);
@@ -360,9 +380,9 @@ class RealDisk final : public Disk {
       file->is_uncached = fcntl(file->buffered, F_SETFL, O_DIRECT) == 0;
       // The file system has no direct I/O.
       if (!file->is_uncached) posix_fadvise(file->buffered, 0, 0, POSIX_FADV_DONTNEED);
-    } else if (options_.use_direct_writes) {
+    } else if (options_.use_direct_writes && !workers_->is_in_memory) {
       file->direct = openat(directory_->buffered, name.c_str(), O_WRONLY | O_CLOEXEC | O_DIRECT);
-      // EINVAL: the file system has no direct I/O, as tmpfs before Linux 6.6.
+      // EINVAL: the file system has no direct I/O.
       if (file->direct < 0 && errno != EINVAL)
         return make_system_error(errno, "cannot open " + name);
     }

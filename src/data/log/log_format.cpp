@@ -8,8 +8,8 @@
 namespace leasefs::data {
 namespace {
 
-// Below this size, the padding of an aligned payload costs more disk time than a copy costs.
-constexpr size_t kMinAlignedPayloadSize = 128 * kKiB;
+// With more padding, an aligned payload costs more disk time and space than a copy costs.
+constexpr size_t kMinPayloadBytesPerPaddingByte = 32;
 
 struct StoredLogHeader {
   static constexpr uint32_t kMagic = make_magic("LFSL");
@@ -64,17 +64,20 @@ bool is_aligned(uint64_t value) {
   return value % kBlockSize == 0;
 }
 
-bool can_write_in_place(const Buffer& payload) {
-  return payload.size() >= kMinAlignedPayloadSize &&
-         is_aligned(reinterpret_cast<uintptr_t>(payload.data())) &&
-         payload.get_capacity() >= round_up(payload.size(), kBlockSize);
+size_t get_padding_size(size_t size) {
+  return round_up(size, kBlockSize) - size;
 }
 
-Buffer pad_to_block(Buffer buffer) {
-  const size_t size = buffer.size();
-  buffer.resize(round_up(size, kBlockSize));
-  std::memset(buffer.data() + size, 0, buffer.size() - size);
-  return buffer;
+bool can_write_in_place(const Buffer& payload) {
+  const size_t padding_size = get_padding_size(payload.size());
+  return payload.size() > padding_size * kMinPayloadBytesPerPaddingByte &&
+         is_aligned(reinterpret_cast<uintptr_t>(payload.data())) &&
+         payload.get_capacity() >= payload.size() + padding_size;
+}
+
+Buffer get_zero_padding(size_t size) {
+  static constinit std::array<char, kBlockSize> zeros{};
+  return {std::shared_ptr<char>(std::shared_ptr<char>(), zeros.data()), size, size};
 }
 
 struct GroupSizes {
@@ -82,22 +85,26 @@ struct GroupSizes {
   uint64_t total_size;
 };
 
-// Sets group.payload_positions.
-GroupSizes assign_payload_positions(Group& group) {
-  const auto& entries = group.descriptor.entries();
-  group.payload_positions.resize(entries.size());
-  uint64_t size = GroupHeader::kEncodedSize + group.header.descriptor_size;
-  for (int i = 0; i < entries.size(); ++i) {
-    if (!entries[i].is_packed()) continue;
-    group.payload_positions[i] = group.header.position + size;
-    size += entries[i].payload_size();
+template <typename Entries>
+GroupSizes assign_payload_positions(const GroupHeader& header, const Entries& entries,
+                                    std::vector<uint64_t>& positions) {
+  positions.resize(entries.size());
+  uint64_t size = GroupHeader::kEncodedSize + header.descriptor_size;
+  for (auto position = positions.begin(); const auto& entry : entries) {
+    if (entry.is_packed()) {
+      *position = header.position + size;
+      size += entry.payload_size();
+    }
+    ++position;
   }
   const uint64_t packed_size = size;
-  for (int i = 0; i < entries.size(); ++i) {
-    if (entries[i].is_packed()) continue;
-    size = round_up(size, kBlockSize);
-    group.payload_positions[i] = group.header.position + size;
-    size += entries[i].payload_size();
+  for (auto position = positions.begin(); const auto& entry : entries) {
+    if (!entry.is_packed()) {
+      size = round_up(size, kBlockSize);
+      *position = header.position + size;
+      size += entry.payload_size();
+    }
+    ++position;
   }
   return {packed_size, round_up(size, kBlockSize)};
 }
@@ -165,32 +172,47 @@ Result<LogHeader> decode_log_header(std::string_view bytes) {
                    .has_damage = condition.has_damage != 0};
 }
 
-BufferList encode_group(Group& group, std::span<const Buffer> payloads) {
-  auto& entries = *group.descriptor.mutable_entries();
-  for (int i = 0; i < entries.size(); ++i) {
-    entries[i].set_payload_size(payloads[i].size());
-    entries[i].set_is_packed(!can_write_in_place(payloads[i]));
-  }
-  GroupHeader& header = group.header;
-  header.descriptor_size = group.descriptor.ByteSizeLong();
-  const GroupSizes sizes = assign_payload_positions(group);
+EncodedEntry::EncodedEntry(pb::LogEntry entry, Buffer payload)
+    : payload_(std::move(payload)), is_packed_(!can_write_in_place(payload_)) {
+  entry.set_payload_size(payload_.size());
+  entry.set_is_packed(is_packed_);
+  pb::GroupDescriptor descriptor;
+  *descriptor.add_entries() = std::move(entry);
+  descriptor_ = descriptor.SerializeAsString();
+  if (!is_packed_)
+    std::memset(payload_.data() + payload_.size(), 0, get_padding_size(payload_.size()));
+}
+
+EncodedGroup encode_group(GroupHeader header, std::span<EncodedEntry> entries) {
+  header.descriptor_size = 0;
+  for (const EncodedEntry& entry : entries) header.descriptor_size += entry.get_descriptor().size();
+  EncodedGroup group;
+  const GroupSizes sizes = assign_payload_positions(header, entries, group.payload_positions);
   header.size = sizes.total_size;
 
-  BufferList blocks = {pad_to_block(Buffer::allocate(sizes.packed_size))};
-  char* start = blocks.front().data();
+  group.buffers.reserve(entries.size() + 2);
+  char* start =
+      group.buffers
+          .emplace_back(Buffer::allocate(GroupHeader::kEncodedSize + header.descriptor_size))
+          .data();
   char* descriptor = start + GroupHeader::kEncodedSize;
-  group.descriptor.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(descriptor));
+  for (char* next = descriptor; const EncodedEntry& entry : entries) {
+    next = std::ranges::copy(entry.get_descriptor(), next).out;
+  }
   header.descriptor_checksum = compute_crc32c({descriptor, header.descriptor_size});
   write_group_header(header, start);
-  for (int i = 0; i < entries.size(); ++i) {
-    if (entries[i].is_packed()) {
-      std::copy_n(payloads[i].data(), payloads[i].size(),
-                  start + (group.payload_positions[i] - header.position));
-    } else {
-      blocks.push_back(pad_to_block(payloads[i]));
-    }
+  for (EncodedEntry& entry : entries) {
+    if (entry.is_packed() && entry.payload_size() > 0)
+      group.buffers.push_back(entry.take_payload());
   }
-  return blocks;
+  if (!is_aligned(sizes.packed_size))
+    group.buffers.push_back(get_zero_padding(get_padding_size(sizes.packed_size)));
+  for (EncodedEntry& entry : entries) {
+    if (entry.is_packed()) continue;
+    Buffer& payload = group.buffers.emplace_back(entry.take_payload());
+    payload.resize(round_up(payload.size(), kBlockSize));
+  }
+  return group;
 }
 
 std::optional<GroupHeader> decode_group_header(std::string_view bytes, uint64_t position) {
@@ -215,7 +237,8 @@ Result<Group> decode_group(const GroupHeader& header, std::string_view bytes) {
   if (bytes.size() != header.descriptor_size ||
       compute_crc32c(bytes) != header.descriptor_checksum ||
       !group.descriptor.ParseFromArray(bytes.data(), bytes.size()) ||
-      assign_payload_positions(group).total_size != header.size) {
+      assign_payload_positions(header, group.descriptor.entries(), group.payload_positions)
+              .total_size != header.size) {
     return make_error(ErrorCode::kCorrupt, "invalid descriptor in the group at position {}",
                       header.position);
   }

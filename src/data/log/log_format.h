@@ -49,9 +49,33 @@ struct Group {
   std::vector<uint64_t> payload_positions;  // One per entry.
 };
 
-// Returns the blocks of `group`, given its identity, position, durable_size and entries, and sets
-// its other fields. Large aligned `payloads` are not copied; their padding is zeroed in place.
-BufferList encode_group(Group& group, std::span<const Buffer> payloads);
+// An entry in its stored form, so that forming a group neither serializes nor copies much.
+class EncodedEntry {
+ public:
+  // Thread-safe. If `payload` is stored with alignment, its padding is zeroed in place.
+  EncodedEntry(pb::LogEntry entry, Buffer payload);
+
+  // A GroupDescriptor with only this entry. Those of a group are concatenated.
+  [[nodiscard]] const std::string& get_descriptor() const { return descriptor_; }
+  [[nodiscard]] const Buffer& get_payload() const { return payload_; }
+  Buffer take_payload() { return std::move(payload_); }
+  // As in pb::LogEntry.
+  [[nodiscard]] bool is_packed() const { return is_packed_; }
+  [[nodiscard]] size_t payload_size() const { return payload_.size(); }
+
+ private:
+  std::string descriptor_;
+  Buffer payload_;
+  bool is_packed_;
+};
+
+struct EncodedGroup {
+  BufferList buffers;  // Their total is a multiple of kBlockSize. No payload is copied.
+  std::vector<uint64_t> payload_positions;
+};
+
+// `header` needs only its identity, position and durable_size. Takes the payloads of `entries`.
+EncodedGroup encode_group(GroupHeader header, std::span<EncodedEntry> entries);
 // Returns nullopt unless `bytes` starts with an intact group header that was written at `position`.
 std::optional<GroupHeader> decode_group_header(std::string_view bytes, uint64_t position);
 // `bytes` follow the header. Does not check the payloads. Fails with kCorrupt.

@@ -40,10 +40,10 @@ void LogWriter::count_released_bytes() {
   released_bytes_ = size_ - log_.sum_segment_sizes();
 }
 
-void LogWriter::append(pb::LogEntry entry, Buffer payload, DurableCallback on_durable) {
+void LogWriter::append(EncodedEntry entry, DurableCallback on_durable) {
   if (!status_) return on_durable(tl::unexpected(status_.error()));
-  queued_bytes_ += payload.size();
-  queue_.push_back({std::move(entry), std::move(payload), std::move(on_durable)});
+  queued_bytes_ += entry.payload_size();
+  queue_.push_back({std::move(entry), std::move(on_durable)});
   if (!is_dispatching_) {
     scope_.spawn(dispatch_groups());
   } else if (can_start_write()) {
@@ -59,7 +59,7 @@ Task<Result<PayloadPointer>> LogWriter::append_payload(pb::LogEntry entry, Buffe
   blocks.store_in(entry);
   const uint32_t size = bytes.size();
   const Promise<Result<LogLocation>> promise(storage_.get_runtime());
-  append(std::move(entry), std::move(bytes),
+  append({std::move(entry), std::move(bytes)},
          [promise](Result<LogLocation> location) { promise.set_value(std::move(location)); });
   CO_ASSIGN_OR_RETURN(LogLocation location, co_await promise.get_future());
   co_return std::make_shared<StoredPayload>(location.position, size, std::move(chunk_checksums),
@@ -133,7 +133,7 @@ Task<> LogWriter::start_write() {
   const uint64_t max_bytes = std::min(kMaxGroupBytes, throttle.get_max_write_bytes());
   // The group is formed after the wait, so that the throttle admits few large writes.
   Semaphore::Permit permit =
-      co_await throttle.admit_write(std::max(max_bytes, queue_.front().payload.size()));
+      co_await throttle.admit_write(std::max(max_bytes, queue_.front().entry.payload_size()));
   if (!status_ || needs_new_segment()) co_return;
   LogSegment& last = *log_.get_last();
   GroupWrite write = form_group(std::min(max_bytes, last.size_limit - last.size));
@@ -145,26 +145,31 @@ Task<> LogWriter::start_write() {
 LogWriter::GroupWrite LogWriter::form_group(uint64_t max_bytes) {
   const SegmentPointer& segment = log_.get_last();
   GroupWrite write{.file_offset = segment->size};
-  Group group{.header = {.identity = log_.header.identity,
-                         .position = std::max(size_, kFirstGroupPosition),
-                         .durable_size = log_.size}};
+  const GroupHeader header{.identity = log_.header.identity,
+                           .position = std::max(size_, kFirstGroupPosition),
+                           .durable_size = log_.size};
   UnsyncedGroup& unsynced = groups_.emplace_back(segment, last_file_);
   if (std::exchange(needs_directory_sync_, false)) {
     unsynced.directory_sync = storage_.sync_directory();
   }
-  while (!queue_.empty() && write.payloads.size() < kMaxGroupEntryCount) {
+  const size_t max_entry_count = std::min(queue_.size(), kMaxGroupEntryCount);
+  std::vector<EncodedEntry> entries;
+  entries.reserve(max_entry_count);
+  unsynced.callbacks.reserve(max_entry_count);
+  while (entries.size() < max_entry_count) {
     QueuedEntry& queued = queue_.front();
-    if (!write.payloads.empty() && write.payload_bytes + queued.payload.size() > max_bytes) break;
-    write.payload_bytes += queued.payload.size();
-    *group.descriptor.add_entries() = std::move(queued.entry);
-    write.payloads.push_back(std::move(queued.payload));
+    if (!entries.empty() && write.payload_bytes + queued.entry.payload_size() > max_bytes) break;
+    write.payload_bytes += queued.entry.payload_size();
+    entries.push_back(std::move(queued.entry));
     unsynced.callbacks.push_back(std::move(queued.on_durable));
     queue_.pop_front();
   }
   queued_bytes_ -= write.payload_bytes;
-  write.blocks = encode_group(group, write.payloads);
-  if (size_ == 0) write.blocks.insert(write.blocks.begin(), encode_log_header(log_.header));
-  size_ = group.header.position + group.header.size;
+  EncodedGroup group = encode_group(header, entries);
+  write.blocks = std::move(group.buffers);
+  const bool is_first_group = size_ == 0;
+  size_ = header.position + get_total_size(write.blocks);
+  if (is_first_group) write.blocks.insert(write.blocks.begin(), encode_log_header(log_.header));
   segment->size = size_ - segment->id.start;
   unsynced.end_position = write.end_position = size_;
   unsynced.payload_positions = std::move(group.payload_positions);

@@ -27,7 +27,7 @@ class LogWriter {
   LogWriter(Storage& storage, LogFile log, std::function<void()> on_change);
 
   // Invokes `on_durable` in append order, in the step that moves the durable size past the entry.
-  void append(pb::LogEntry entry, Buffer payload, DurableCallback on_durable);
+  void append(EncodedEntry entry, DurableCallback on_durable);
   // Appends `entry`, which is no batch, with the payload `bytes`.
   Task<Result<PayloadPointer>> append_payload(pb::LogEntry entry, Buffer bytes,
                                               std::vector<uint32_t> chunk_checksums,
@@ -66,8 +66,7 @@ class LogWriter {
 
  private:
   struct QueuedEntry {
-    pb::LogEntry entry;
-    Buffer payload;
+    EncodedEntry entry;
     DurableCallback on_durable;
   };
   struct UnsyncedGroup {
@@ -84,8 +83,6 @@ class LogWriter {
     uint64_t end_position = 0;
     uint64_t payload_bytes = 0;
     BufferList blocks;
-    // Held until the write completes, so that they count against the receive budget.
-    std::vector<Buffer> payloads;
   };
 
   [[nodiscard]] bool can_start_write() const;

@@ -51,7 +51,18 @@ Task<Result<CompressedPayload>> make_payload(Storage& storage, ChecksummedData d
   co_return std::move(*payload);
 }
 
+pb::LogEntry make_batch_entry(pb::Batch batch) {
+  pb::LogEntry entry;
+  *entry.mutable_batch() = std::move(batch);
+  return entry;
+}
+
 }  // namespace
+
+PreparedBatch::PreparedBatch(pb::Batch batch, std::vector<Extent> extents, Buffer payload)
+    : location(make_stored_payload(batch, {}, payload.size())),
+      stored(StoredBatch::create(batch, std::move(extents), location)),
+      entry(make_batch_entry(std::move(batch)), std::move(payload)) {}
 
 ReplicaStore::ReplicaStore(Storage& storage, RecoveredReplica recovered,
                            std::function<void()> on_change, Semaphore::Permit permit)
@@ -90,18 +101,14 @@ void ReplicaStore::register_lost_extents() {
   if (index_->has_lost_extents()) corrupt_chunks_.insert(StoredPayload::kLostPosition);
 }
 
-Future<Status> ReplicaStore::append_batch(pb::Batch batch, std::vector<Extent> extents,
-                                          Buffer payload) {
-  auto& promises = appending_batches_[get_batch_id(batch)];
+Future<Status> ReplicaStore::append_batch(PreparedBatch batch) {
+  auto& promises = appending_batches_[batch.stored->id];
   Future<Status> future = promises.emplace_back(storage_.get_runtime()).get_future();
   if (promises.size() > 1) return future;
-  auto location = make_stored_payload(batch, {}, payload.size());
-  const BatchPointer stored = StoredBatch::create(batch, std::move(extents), location);
-  pb::LogEntry entry;
-  *entry.mutable_batch() = std::move(batch);
   ++entry_count_;
-  log_.append(std::move(entry), std::move(payload),
-              [this, location, stored](Result<LogLocation> appended) {
+  log_.append(std::move(batch.entry),
+              [this, location = std::move(batch.location),
+               stored = std::move(batch.stored)](Result<LogLocation> appended) {
                 Status status;
                 if (appended) {
                   location->position = appended->position;
@@ -182,7 +189,7 @@ void ReplicaStore::flush_records() {
   }
   entry.mutable_records()->set_first_version(std::exchange(appended_version_, version) + 1);
   ++entry_count_;
-  log_.append(std::move(entry), {}, [this, version](Result<LogLocation> location) {
+  log_.append({std::move(entry), {}}, [this, version](Result<LogLocation> location) {
     records_flushed_.notify_all();
     if (location) {
       replay_segments_.insert(location->segment->id.start);

@@ -10,6 +10,16 @@
 
 namespace leasefs::data {
 
+// A batch with the work of its append that needs no store.
+struct PreparedBatch {
+  // Thread-safe. `batch` must be valid, with `extents` as its decoded form, and match `payload`.
+  PreparedBatch(pb::Batch batch, std::vector<Extent> extents, Buffer payload);
+
+  std::shared_ptr<StoredPayload> location;  // That of `stored`. The append completes it.
+  BatchPointer stored;
+  EncodedEntry entry;
+};
+
 // The state holds only durable batches. Records apply at once and become durable lazily.
 // The tasks of a store may be cancelled only together with the store.
 class ReplicaStore {
@@ -26,9 +36,12 @@ class ReplicaStore {
       Semaphore::Permit permit = {});
   ~ReplicaStore();
 
-  // `batch` must be valid, with `extents` as its decoded form, and match `payload`. If it is
-  // being appended already, as by a client and a copy at once, both calls share that append.
-  Future<Status> append_batch(pb::Batch batch, std::vector<Extent> extents, Buffer payload);
+  // If the batch is being appended already, as by a client and a copy at once, both calls share
+  // that append.
+  Future<Status> append_batch(PreparedBatch batch);
+  Future<Status> append_batch(pb::Batch batch, std::vector<Extent> extents, Buffer payload) {
+    return append_batch({std::move(batch), std::move(extents), std::move(payload)});
+  }
   // Stores `data`, the concatenation of ascending `extents`, and returns the extents with their new
   // location. Data with pieces is stored compressed, and gives kCorrupt if they are malformed. They
   // become visible through install_image() or relocate_extents().

@@ -34,10 +34,9 @@ Status check_scheme(const pb::Ticket& ticket, const pb::Batch& batch) {
                     format_erasure_coding(batch_scheme), format_erasure_coding(scheme));
 }
 
-Status check_permission(const pb::Ticket& ticket, const RangeChecker& checker,
-                        const DecodedWrite::Part& part) {
-  const pb::Batch& batch = part.batch;
-  RETURN_IF_ERROR(check_ticket_stripe(ticket, part.stripe));
+Status check_permission(const pb::Ticket& ticket, const RangeChecker& checker, uint32_t stripe,
+                        const pb::Batch& batch, std::span<const Extent> extents) {
+  RETURN_IF_ERROR(check_ticket_stripe(ticket, stripe));
   RETURN_IF_ERROR(check_scheme(ticket, batch));
   if (batch.layout_id() != ticket.layout_id()) {
     return make_error(ErrorCode::kBadTicket, "a batch of layout {} has the ticket of layout {}",
@@ -45,8 +44,8 @@ Status check_permission(const pb::Ticket& ticket, const RangeChecker& checker,
   }
   if (batch.has_lost_writes())
     RETURN_IF_ERROR(check_lost_writes(ticket, checker, batch.lost_writes()));
-  for (const Extent& extent : part.extents) {
-    RETURN_IF_ERROR(checker.check_range(part.stripe, extent.offset, extent.length));
+  for (const Extent& extent : extents) {
+    RETURN_IF_ERROR(checker.check_range(stripe, extent.offset, extent.length));
     if (extent.stamp > ticket.expiry() + kMaxStampAfterExpiry.count()) {
       return make_error(ErrorCode::kBadTicket, "stamp {} is after the ticket's expiry {}",
                         extent.stamp, ticket.expiry());
@@ -55,24 +54,26 @@ Status check_permission(const pb::Ticket& ticket, const RangeChecker& checker,
   return {};
 }
 
-void check_permissions(DecodedWrite& write, size_t ticket_index) {
-  const pb::Ticket& ticket = *write.tickets[ticket_index];
-  const RangeChecker checker(ticket, pb::IOMODE_WRITE);
-  for (DecodedWrite::Part& part : write.parts) {
-    if (part.ticket_index == ticket_index && part.status)
-      part.status = check_permission(ticket, checker, part);
-  }
-}
-
-Status decode_part_extents(DecodedWrite::Part& part, std::span<const uint32_t> checksums) {
-  ASSIGN_OR_RETURN(part.extents, decode_batch(part.batch, part.payload.size()));
-  if (!std::ranges::equal(checksums, part.batch.chunk_checksums())) {
+Status decode_part(pb::Write::Part& message, Buffer payload, std::span<const uint32_t> checksums,
+                   const pb::Ticket& ticket, const RangeChecker& checker,
+                   DecodedWrite::Part& part) {
+  pb::Batch& batch = *message.mutable_batch();
+  ASSIGN_OR_RETURN(std::vector<Extent> extents, decode_batch(batch, payload.size()));
+  if (!std::ranges::equal(checksums, batch.chunk_checksums())) {
     return make_error(ErrorCode::kCorrupt, "checksum mismatch in a batch of {} bytes",
-                      part.payload.size());
+                      payload.size());
   }
-  if (part.batch.transaction() == 0) {
+  if (batch.transaction() == 0) {
     return make_error(ErrorCode::kInvalidArgument, "a batch has transaction 0; expected 1 or more");
   }
+  RETURN_IF_ERROR(check_permission(ticket, checker, message.stripe(), batch, extents));
+  part.key = {ticket.file_id(), message.stripe(), batch.fragment().shard_index()};
+  for (const Extent& extent : extents) part.original_size += extent.length;
+  // A compressed block spans several fragments, so only a reader can verify it.
+  if (batch.has_blocks() && !batch.has_fragment()) {
+    part.blocks_to_verify = std::make_unique<pb::BlockTable>(batch.blocks());
+  }
+  part.batch.emplace(std::move(batch), std::move(extents), std::move(payload));
   return {};
 }
 
@@ -102,29 +103,39 @@ std::shared_ptr<DecodedWrite> decode_write(pb::Write::Request request, BufferLis
   write->payload_size = get_total_size(payload);
   write->status = check_write_structure(write->request, payload.size());
   if (!write->status) return write;
-  write->parts.reserve(payload.size());
-  for (pb::Write::Part& message : *write->request.mutable_parts()) {
-    Buffer& bytes = payload[write->parts.size()];
+  std::vector<RangeChecker> checkers;
+  checkers.reserve(write->request.tickets_size());
+  write->tickets.reserve(write->request.tickets_size());
+  for (const std::string& bytes : write->request.tickets()) {
+    const Result<pb::Ticket>& ticket = write->tickets.emplace_back(verify_ticket(bytes, key));
+    checkers.emplace_back(ticket ? *ticket : pb::Ticket::default_instance(), pb::IOMODE_WRITE);
+  }
+  write->parts.resize(payload.size());
+  for (size_t index = 0; pb::Write::Part & message : *write->request.mutable_parts()) {
+    DecodedWrite::Part& part = write->parts[index];
+    Buffer& bytes = payload[index++];
     const size_t checksum_count = round_up(bytes.size(), kChecksumChunkSize) / kChecksumChunkSize;
-    DecodedWrite::Part& part =
-        write->parts.emplace_back(message.ticket_index(), message.stripe(),
-                                  std::move(*message.mutable_batch()), std::move(bytes));
-    part.status = decode_part_extents(part, checksums.first(checksum_count));
+    part.ticket_index = message.ticket_index();
+    const Result<pb::Ticket>& ticket = write->tickets[part.ticket_index];
+    part.status = ticket ? decode_part(message, std::move(bytes), checksums.first(checksum_count),
+                                       *ticket, checkers[part.ticket_index], part)
+                         : tl::unexpected(ticket.error());
     checksums = checksums.subspan(checksum_count);
   }
   // Unlike clear_parts(), this frees them on the present thread.
   write->request.mutable_parts()->DeleteSubrange(0, write->request.parts_size());
-  write->tickets.reserve(write->request.tickets_size());
-  for (const std::string& bytes : write->request.tickets()) {
-    if (write->tickets.emplace_back(verify_ticket(bytes, key)))
-      check_permissions(*write, write->tickets.size() - 1);
-  }
   return write;
 }
 
 void replace_ticket(DecodedWrite& write, size_t ticket_index, const pb::Ticket& renewal) {
   write.tickets[ticket_index] = renewal;
-  check_permissions(write, ticket_index);
+  const RangeChecker checker(renewal, pb::IOMODE_WRITE);
+  for (DecodedWrite::Part& part : write.parts) {
+    if (part.ticket_index != ticket_index || !part.status) continue;
+    const StoredBatch& batch = *part.batch->stored;
+    part.status =
+        check_permission(renewal, checker, part.key.stripe, batch.encode(), batch.extents);
+  }
 }
 
 }  // namespace leasefs::data

@@ -1,7 +1,7 @@
 // Decodes a WRITE, and makes the checks that need none of the server's state. Thread-safe.
 #pragma once
 
-#include "protocol/batch.h"
+#include "data/replica/replica_store.h"
 #include "protocol/ticket.h"
 #include "rpc/network.h"
 
@@ -10,11 +10,11 @@ namespace leasefs::data {
 struct DecodedWrite {
   struct Part {
     size_t ticket_index = 0;
-    uint32_t stripe = 0;
-    pb::Batch batch;
-    Buffer payload;
-    std::vector<Extent> extents;
-    Status status;  // Not checked if its ticket has an error.
+    ReplicaKey key;
+    uint64_t original_size = 0;
+    std::optional<PreparedBatch> batch;                // Unset if a check has failed.
+    std::unique_ptr<pb::BlockTable> blocks_to_verify;  // Null if there are none.
+    Status status;
   };
 
   pb::Write::Request request;  // Without its batches.

@@ -10,12 +10,13 @@ namespace {
 Task<Status> store_batch(DiskContext& disk, Replica& replica, const pb::Ticket& ticket,
                          DecodedWrite::Part& part) {
   CO_RETURN_IF_ERROR(check_total_index_memory(disk, replica, true));
-  // A compressed block spans several fragments, so only a reader can verify it.
-  if (part.batch.has_blocks() && !part.batch.has_fragment()) {
-    CO_RETURN_IF_ERROR(co_await verify_blocks(disk.storage, part.payload, part.batch.blocks()));
+  const EncodedEntry& entry = part.batch->entry;
+  if (part.blocks_to_verify) {
+    CO_RETURN_IF_ERROR(
+        co_await verify_blocks(disk.storage, entry.get_payload(), *part.blocks_to_verify));
   }
   CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica.load_store());
-  const BatchId id = get_batch_id(part.batch);
+  const BatchId id = part.batch->stored->id;
   if (!check_index_size(disk, *store) && !store->has_batch(id)) {
     // Overwritten extents count until the index is built.
     std::ignore = co_await store->capture_image();
@@ -23,9 +24,8 @@ Task<Status> store_batch(DiskContext& disk, Replica& replica, const pb::Ticket& 
   }
   CO_RETURN_IF_ERROR(check_record_fences(ticket, *store));
   if (store->has_batch(id)) co_return Status();
-  CO_RETURN_IF_ERROR(disk.storage.check_space(part.payload.size()));
-  co_return co_await store->append_batch(std::move(part.batch), std::move(part.extents),
-                                         std::move(part.payload));
+  CO_RETURN_IF_ERROR(disk.storage.check_space(entry.payload_size()));
+  co_return co_await store->append_batch(std::move(*part.batch));
 }
 
 }  // namespace
@@ -147,9 +147,8 @@ std::vector<Task<Status>> WriteService::list_update_waits(const DecodedWrite& wr
   for (const DecodedWrite::Part& part : write.parts) {
     if (!part.status) continue;
     const pb::Ticket& ticket = *write.tickets[part.ticket_index];
-    const ReplicaKey key{ticket.file_id(), part.stripe, part.batch.fragment().shard_index()};
-    if (router_.needs_update(key, ticket.epoch()))
-      waits.push_back(wait_for_update(key, ticket.epoch()));
+    if (router_.needs_update(part.key, ticket.epoch()))
+      waits.push_back(wait_for_update(part.key, ticket.epoch()));
   }
   return waits;
 }
@@ -177,10 +176,8 @@ Task<> WriteService::store_parts(std::shared_ptr<DecodedWrite> write, rpc::Chann
   for (size_t index = 0; index < write->parts.size(); ++index) {
     DecodedWrite::Part& part = write->parts[index];
     if (!part.status) continue;
-    const ReplicaKey key{write->tickets[part.ticket_index]->file_id(), part.stripe,
-                         part.batch.fragment().shard_index()};
-    Result<RoutedReplica> target = router_.find_or_add_replica(key);
-    part.status = target ? target->disk->admit_write(key) : tl::unexpected(target.error());
+    Result<RoutedReplica> target = router_.find_or_add_replica(part.key);
+    part.status = target ? target->disk->admit_write(part.key) : tl::unexpected(target.error());
     if (!part.status) continue;
     ++tracker->running_count;
     scope_.spawn(store_part(tracker, index, std::move(*target), channel));
@@ -199,20 +196,17 @@ Task<> WriteService::store_part(std::shared_ptr<PartTracker> tracker, size_t par
                                 RoutedReplica target, rpc::Channel& channel) {
   DecodedWrite::Part& part = tracker->write->parts[part_index];
   const pb::Ticket& ticket = *tracker->write->tickets[part.ticket_index];
-  const uint64_t byte_count = part.payload.size();
-  uint64_t original_size = 0;
-  for (const Extent& extent : part.extents) original_size += extent.length;
-  original_size = original_size * byte_count / get_batch_size(part.batch, byte_count);
+  const uint64_t byte_count = part.batch->entry.payload_size();
   DiskContext& disk = target.disk->get_context();
-  DiskStore::RunningWrite write(*target.disk, target.replica->get_key(), ticket, channel,
-                                byte_count, [&tracker = *tracker, part_index](Status status) {
+  DiskStore::RunningWrite write(*target.disk, part.key, ticket, channel, byte_count,
+                                [&tracker = *tracker, part_index](Status status) {
                                   tracker.finish_part(part_index, std::move(status));
                                 });
   Status status = co_await store_batch(disk, *target.replica, ticket, part);
   if (!write.finish_write()) co_return;
   if (status) {
     tracker->stored_bytes += byte_count;
-    tracker->original_bytes += original_size;
+    tracker->original_bytes += part.original_size;
   }
   tracker->finish_part(part_index, postpone_full_disk(disk, std::move(status)));
 }

@@ -20,6 +20,7 @@ class NullOperation final : public IoRing::Operation {
     io_uring_prep_nop(&entry);
   }
   ssize_t run_system_call() override { return 0; }
+  void deliver_result() override {}
   bool handle_completion(int /*result*/) override {
     on_completion_();
     return true;
@@ -60,6 +61,7 @@ class MemorySyncOperation final : public IoRing::Operation {
 
   void prepare_entry(io_uring_sqe& entry) override { io_uring_prep_fsync(&entry, descriptor_, 0); }
   ssize_t run_system_call() override { return fsync(descriptor_); }
+  void deliver_result() override {}
   bool handle_completion(int result) override {
     result_.set_value(result);
     return true;

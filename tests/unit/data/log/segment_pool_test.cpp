@@ -119,8 +119,8 @@ TEST_F(SegmentPoolTest, GroupHeadersInPayloadDoNotEndRecovery) {
   // The payload follows the log header and the descriptor's block.
   const uint64_t payload_position = kFirstGroupPosition + kBlockSize;
   while (bytes.size() < kMiB) {
-    Group group{.header = {.identity = {kKey, 1}, .position = payload_position + bytes.size()}};
-    bytes += concatenate_buffers(encode_group(group, {})).get_view();
+    const GroupHeader header{.identity = {kKey, 1}, .position = payload_position + bytes.size()};
+    bytes += concatenate_buffers(encode_group(header, {}).buffers).get_view();
   }
   get_value(simulator.run_task(start_write(1, 0, bytes)));
   get_value(simulator.run_task(start_write(2, 0, "later")));
