@@ -14,8 +14,6 @@ constexpr uint64_t kMaxCombinedCost = kMiB;
 // The server does not count the parts that join after the RESERVE. Its window follows the measured
 // delay, so it adapts to them, and this limit bounds the delay until it has.
 constexpr uint64_t kMaxCostPerReservedByte = 5;
-// With this many running WRITEs, a client waits for throughput and not for the latency of one.
-constexpr double kMinBulkConcurrency = 32;
 // Bounds the delay behind a WRITE to a slow disk.
 constexpr Duration kMaxReplyWait = 100ms;
 
@@ -41,6 +39,11 @@ struct WriteQueue::PendingWrite {
 
   [[nodiscard]] bool has_room(uint64_t part_cost) const {
     return cost + part_cost <= max_cost && slots.size() < rpc::kMaxPayloadPartCount;
+  }
+  [[nodiscard]] bool is_bulk() const {
+    return !is_urgent && std::ranges::all_of(slots, [](const Slot& slot) {
+      return slot.part == nullptr || slot.part->is_bulk();
+    });
   }
   void mark_sent() {
     max_cost = 0;
@@ -69,7 +72,7 @@ Task<Result<uint64_t>> WriteQueue::write_part(WritePart part) {
     write->cost -= cost;
   };
   if (part.is_urgent) expedite_write(*write);
-  if (write->cost >= kLargeWriteCost) changed_.notify_all();
+  if (write->cost >= kLargeWriteCost || !part.is_bulk()) changed_.notify_all();
   if (slot_index == 0) write->scope.spawn(run_write(*write));
   co_return co_await write->slots[slot_index].outcome.get_future();
 }
@@ -132,8 +135,7 @@ Task<> WriteQueue::wait_for_previous_write(PendingWrite& write) {
   while (write.max_cost > 0 && write.cost < kLargeWriteCost && !write.is_urgent) {
     if (ungranted_small_write_count_ > 0) {
       co_await changed_.wait();
-    } else if (unanswered_write_count_ > 0 && throttle_.get_concurrency() >= kMinBulkConcurrency &&
-               runtime_.get_time() < deadline) {
+    } else if (unanswered_write_count_ > 0 && write.is_bulk() && runtime_.get_time() < deadline) {
       co_await changed_.wait(deadline - runtime_.get_time());
     } else {
       break;
@@ -160,6 +162,7 @@ Task<Status> WriteQueue::reserve_bytes(PendingWrite& write) {
 Task<Result<pb::Write::Reply>> WriteQueue::send_write(PendingWrite& write) {
   OutgoingWrite outgoing;
   outgoing.request.set_reservation_id(write.reservation_id);
+  outgoing.request.set_is_bulk(write.is_bulk());
   auto& tickets = *outgoing.request.mutable_tickets();
   for (size_t index = 0; index < write.slots.size(); ++index) {
     const WritePart* part = write.slots[index].part;

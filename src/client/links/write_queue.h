@@ -18,6 +18,7 @@ struct WritePart {
   const pb::Batch* batch = nullptr;
   const BufferList* payload = nullptr;
   bool is_urgent = false;
+  std::function<bool()> is_bulk;  // See pb::Write. It may change while the part waits.
   Duration ticket_lifetime{};
   // Invoked once, when the WRITE leaves.
   std::function<const std::string&()> take_ticket;
@@ -32,7 +33,7 @@ struct OutgoingWrite {
 
 // Small parts of any stripes, files and Sessions join the one open WRITE until it leaves, which is
 // after its grant. So the busier a server is, the fewer and larger are its messages. As in Nagle's
-// algorithm, a small WRITE also waits for the previous one. See journal/combined-writes.md.
+// algorithm, a small bulk WRITE also waits for the previous one. See journal/combined-writes.md.
 class WriteQueue {
  public:
   struct Transport {

@@ -29,6 +29,10 @@ struct BatchSender::BatchReplication {
 namespace {
 
 constexpr int kTicketRenewalsPerLease = 8;
+// With this many batches of a layout, or bytes of a pool, a commit waits for throughput and not for
+// the latency of one WRITE.
+constexpr size_t kMinBulkBatchCount = 16;
+constexpr uint64_t kMinBulkBacklogBytes = 8 * kMiB;
 
 void add_acknowledgement(Acknowledgements& acknowledged, uint64_t incarnation, uint64_t epoch) {
   if (acknowledged.batch_count == 0 || acknowledged.incarnation != incarnation) {
@@ -218,11 +222,16 @@ Task<Result<uint64_t>> BatchSender::transmit_batch(BatchReplication& replication
     if (link.needs_ticket_renewal()) renewal_scope.spawn(renew_ticket(delivery));
     return delivery.ticket;
   };
+  const auto is_bulk = [this] {
+    return batches_.size() >= kMinBulkBatchCount ||
+           layout_.get_pool().get_send_window().get_backlog_bytes() >= kMinBulkBacklogBytes;
+  };
   const EncodedBatch& fragment = replication.fragments.at(delivery.shard_index);
   co_return co_await link.write_part({.stripe = replication.stripe,
                                       .batch = &fragment.descriptor,
                                       .payload = &fragment.payload,
                                       .is_urgent = is_urgent_,
+                                      .is_bulk = is_bulk,
                                       .ticket_lifetime = layout_.get_lease()->get_duration(),
                                       .take_ticket = std::cref(take_ticket)});
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/yield.h"
 #include "rpc/address.h"
 
 namespace leasefs::data {
@@ -14,6 +15,8 @@ constexpr Duration kMaxHedgeDelay = 250ms;
 // A request waits at most this long for a running query before its own starts. Behind a saturated
 // link a query takes much longer.
 constexpr Duration kOverlapDelay = 5ms;
+// The reply to a large WRITE is delayed by no more, because its client holds the payload meanwhile.
+constexpr Duration kMaxQueryInterval = 20ms;
 constexpr Duration kQueryTimeout = 5s;
 constexpr Duration kRecheckTimeout = 500ms;
 // All data servers together fetch at most 20 server maps per second.
@@ -75,7 +78,8 @@ Task<> ExpiryVerifier::fetch_peers(rpc::ChannelPointer metadata_channel) {
       server_.runtime.get_time() + response->reply.servers_size() * kRefreshIntervalPerServer;
 }
 
-Future<ExpiryVerifier::TimeBound> ExpiryVerifier::request_time(const pb::Ticket& ticket) {
+Future<ExpiryVerifier::TimeBound> ExpiryVerifier::request_time(const pb::Ticket& ticket,
+                                                               Duration max_delay) {
   const rpc::MetadataLink* link = server_.admission.get_link();
   if (link != nullptr && link->are_clocks_trusted(ticket.term())) {
     Promise<TimeBound> promise(server_.runtime);
@@ -84,14 +88,21 @@ Future<ExpiryVerifier::TimeBound> ExpiryVerifier::request_time(const pb::Ticket&
   }
   RequestQueue& queue = queues_by_term_[ticket.term()];
   Future<TimeBound> future = queue.promises.emplace_back(server_.runtime).get_future();
-  if (queue.promises.size() == 1) schedule_query(ticket.term());
+  max_delay = std::min(max_delay, kMaxQueryInterval);
+  if (queue.promises.size() == 1 || max_delay < queue.max_delay / 2) {
+    queue.max_delay = max_delay;
+    schedule_query(ticket.term());
+  }
   return future;
 }
 
 void ExpiryVerifier::schedule_query(uint64_t term) {
   RequestQueue& queue = queues_by_term_.at(term);
-  const Duration delay = queue.last_start_time + kOverlapDelay - server_.runtime.get_time();
-  if (queue.running_query_count == 0 || delay <= 0s) {
+  if (queue.is_starting) return;
+  const Duration interval =
+      std::max(queue.max_delay, queue.running_query_count > 0 ? kOverlapDelay : 0s);
+  const Duration delay = queue.last_start_time + interval - server_.runtime.get_time();
+  if (interval == 0s || delay <= 0s) {
     queue.start_timer = {};
     query_scope_.spawn(run_query(term));
   } else {
@@ -102,6 +113,10 @@ void ExpiryVerifier::schedule_query(uint64_t term) {
 
 Task<> ExpiryVerifier::run_query(uint64_t term) {
   RequestQueue& queue = queues_by_term_.at(term);
+  // WRITEs that arrive or are released together share the query.
+  queue.is_starting = true;
+  co_await yield_to_ready_tasks(server_.runtime);
+  queue.is_starting = false;
   const std::vector<Promise<TimeBound>> promises = std::exchange(queue.promises, {});
   queue.last_start_time = server_.runtime.get_time();
   ++queue.running_query_count;

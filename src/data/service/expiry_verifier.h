@@ -24,7 +24,8 @@ class ExpiryVerifier {
   void refresh_peers(const rpc::ChannelPointer& metadata_channel);
 
   // Call it after a request's `ticket` has been admitted, and pass the result to verify_expiry().
-  Future<TimeBound> request_time(const pb::Ticket& ticket);
+  // The query may wait for further requests until `max_delay` after the start of the previous one.
+  Future<TimeBound> request_time(const pb::Ticket& ticket, Duration max_delay = 0s);
   // Fails with kFenced or kNotReady unless `ticket` was unexpired at the time of request_time().
   Task<Status> verify_expiry(const pb::Ticket& ticket, TimeBound time_bound);
   // Sets the term and the time bound of `reply`, from a successful result of request_time().
@@ -39,6 +40,8 @@ class ExpiryVerifier {
   // The requests of one term that no query has started for.
   struct RequestQueue {
     std::vector<Promise<TimeBound>> promises;
+    Duration max_delay{};  // About the lowest of those requests.
+    bool is_starting = false;
     size_t running_query_count = 0;
     Timer start_timer;
     LocalTime last_start_time;

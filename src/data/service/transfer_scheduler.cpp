@@ -40,7 +40,6 @@ Future<Status> TransferScheduler::reserve_bytes(const pb::Reserve::Request& requ
     promise.set_value({});
     return promise.get_future();
   }
-  position->second.request_time = runtime_.get_time();
   // Self-clocked fair queueing: a small request overtakes large ones, but cannot starve them.
   const uint64_t virtual_duration = draw_virtual_duration(runtime_, request);
   position->second.queue_position =
@@ -70,7 +69,6 @@ void TransferScheduler::record_arrival(uint64_t id, LocalTime first_byte_time) {
   const auto position = reservations_.find(id);
   if (position == reservations_.end() || position->second.state == State::kWaiting) return;
   const Reservation& reservation = position->second;
-  last_grant_wait_ = reservation.grant_time - reservation.request_time;
   const Duration first_byte_delay =
       std::max<Duration>(first_byte_time - reservation.grant_time, 0s);
   window_.add_sample({.byte_count = reservation.byte_count,

@@ -46,12 +46,6 @@ class TransferScheduler {
   // What one client may have in flight without a reservation; 0 while reservations have to wait.
   // Only with a `load`.
   [[nodiscard]] uint64_t get_unreserved_bytes() const;
-  // How long the reservation whose bytes arrived last had waited for its grant.
-  [[nodiscard]] Duration get_last_grant_wait() const { return last_grant_wait_; }
-  // True if reservations wait for the window, not for the disk.
-  [[nodiscard]] bool is_link_saturated() const {
-    return !queue_.empty() && !is_backlog_limit_reached();
-  }
   [[nodiscard]] const TransferWindow& get_window() const { return window_; }
   [[nodiscard]] uint64_t get_waiting_bytes() const { return waiting_bytes_; }
 
@@ -65,7 +59,6 @@ class TransferScheduler {
     uint64_t byte_count = 0;
     State state = State::kWaiting;
     Queue::iterator queue_position;  // While waiting.
-    LocalTime request_time;
     LocalTime grant_time;
     Timer timer;
   };
@@ -93,7 +86,6 @@ class TransferScheduler {
   LocalTime congested_until_ = LocalTime::min();
   LocalTime small_reads_until_ = LocalTime::min();
   DecayingSum unscheduled_bytes_{100ms};
-  Duration last_grant_wait_{};
   LocalTime progress_time_;
   TaskScope scope_;
 };

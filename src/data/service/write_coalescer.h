@@ -1,7 +1,8 @@
-// Holds small WRITEs and releases them together, so that each log writes and syncs many at once.
+// Holds bulk WRITEs with small parts and releases them together, so that they share a clock query
+// and each log writes and syncs many at once.
 //
 // Group commit alone forms groups only while the disk is busy. With a fast disk and dozens of logs,
-// each WRITE would cost a sync, and the syncs would take the processor from the network. A held
+// each part would cost a sync, and the syncs would take the processor from the network. A held
 // WRITE is not admitted yet, so to all other rules it is still on its way.
 #pragma once
 
@@ -9,13 +10,15 @@
 
 namespace leasefs::data {
 
+// How long a bulk WRITE may wait for others. With few writing connections, few would join it.
+Duration get_bulk_delay(uint64_t channel_count);
+
 class WriteCoalescer {
  public:
   explicit WriteCoalescer(Runtime& runtime) : runtime_(runtime), released_(runtime) {}
 
-  // Holds only a WRITE whose `grant_wait` was much longer than the hold. `is_link_saturated` says
-  // that further WRITEs will follow; otherwise all are released.
-  Task<> hold_write(uint64_t byte_count, Duration grant_wait, bool is_link_saturated);
+  // Returns false if the WRITE was not held.
+  Task<bool> hold_write(uint64_t byte_count, size_t part_count, Duration max_delay);
 
  private:
   void release_writes();

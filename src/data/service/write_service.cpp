@@ -97,19 +97,19 @@ WriteService::Outcome<pb::Write> WriteService::handle_write(rpc::Call<pb::Write>
                                         call.payload_checksums, server_.options.ticket_key);
   CO_RETURN_IF_ERROR(check_server_name(write->request.server_name(), server_.options.name));
   TransferScheduler& scheduler = get_write_scheduler(*call.channel);
-  if (const uint64_t reservation_id = write->request.reservation_id(); reservation_id != 0) {
-    scheduler.record_arrival(reservation_id, call.payload_start_time);
-    co_await write_coalescer_.hold_write(write->payload_size, scheduler.get_last_grant_wait(),
-                                         scheduler.is_link_saturated());
-  }
+  scheduler.record_arrival(write->request.reservation_id(), call.payload_start_time);
   CO_RETURN_IF_ERROR(write->status);
+  Duration max_delay =
+      write->request.is_bulk() ? get_bulk_delay(server_.write_load.get_channel_count()) : 0s;
+  if (co_await write_coalescer_.hold_write(write->payload_size, write->parts.size(), max_delay))
+    max_delay = 0s;
   admit_tickets(*write);
   if (std::vector<Task<Status>> waits = list_update_waits(*write); !waits.empty()) {
     std::ignore = co_await wait_for_all(server_.runtime, std::move(waits));
     // A fence may have arrived meanwhile.
     admit_tickets(*write);
   }
-  TimeBounds time_bounds = request_times(*write);
+  TimeBounds time_bounds = request_times(*write, max_delay);
   pb::Write::Reply reply;
   // A later incarnation may lack a disk.
   reply.set_incarnation(server_.admission.get_incarnation());
@@ -158,11 +158,12 @@ Task<Status> WriteService::wait_for_update(ReplicaKey key, uint64_t epoch) {
   co_return Status();
 }
 
-WriteService::TimeBounds WriteService::request_times(const DecodedWrite& write) {
+WriteService::TimeBounds WriteService::request_times(const DecodedWrite& write,
+                                                     Duration max_delay) {
   TimeBounds time_bounds;
   for (const Result<pb::Ticket>& ticket : write.tickets) {
     if (ticket && !time_bounds.contains(ticket->term())) {
-      time_bounds.emplace(ticket->term(), expiry_verifier_.request_time(*ticket));
+      time_bounds.emplace(ticket->term(), expiry_verifier_.request_time(*ticket, max_delay));
     }
   }
   return time_bounds;

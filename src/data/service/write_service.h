@@ -32,7 +32,7 @@ class WriteService {
   // Returns the waits for the placements that the parts need first.
   std::vector<Task<Status>> list_update_waits(const DecodedWrite& write);
   Task<Status> wait_for_update(ReplicaKey key, uint64_t epoch);
-  TimeBounds request_times(const DecodedWrite& write);
+  TimeBounds request_times(const DecodedWrite& write, Duration max_delay);
   Task<> store_parts(std::shared_ptr<DecodedWrite> write, rpc::Channel& channel);
   Task<> store_part(std::shared_ptr<PartTracker> tracker, size_t part_index, RoutedReplica target,
                     rpc::Channel& channel);

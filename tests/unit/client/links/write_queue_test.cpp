@@ -32,10 +32,6 @@ class WriteQueueTest : public testing::Test {
     EXPECT_THAT(outcomes_, testing::Each(ErrorOrIncarnation(kGrantingIncarnation)));
     EXPECT_EQ(outcomes_.size(), part_count);
   }
-  Task<> occupy_throttle() {
-    const auto permit = co_await throttle_.acquire_permit();
-    co_await sleep_for(node_, 1h);
-  }
 
   using ErrorOrIncarnation = std::variant<ErrorCode, uint64_t>;
   simulation::Simulator simulator_{1};
@@ -44,6 +40,7 @@ class WriteQueueTest : public testing::Test {
   UnreservedAllowance allowance_{node_, 0};
   std::vector<uint64_t> requested_bytes_;
   uint64_t unreserved_bytes_ = 0;
+  bool is_bulk_ = false;
   std::vector<int> part_counts_;
   std::vector<ErrorOrIncarnation> outcomes_;
 
@@ -57,6 +54,7 @@ class WriteQueueTest : public testing::Test {
     part_counts_.push_back(write.request.parts_size());
     EXPECT_THAT(write.request.tickets(), ElementsAre(ticket_));
     EXPECT_EQ(get_total_size(write.payload), write.part_sizes.size() * kQueuedBatchBytes);
+    EXPECT_EQ(write.request.is_bulk(), is_bulk_);
     co_await sleep_for(node_, 50ms);
     pb::Write::Reply reply;
     reply.set_incarnation(kGrantingIncarnation);
@@ -74,6 +72,7 @@ class WriteQueueTest : public testing::Test {
         {.stripe = stripe,
          .batch = &batch_,
          .payload = &payload_,
+         .is_bulk = [this] { return is_bulk_; },
          .take_ticket = [this]() -> const std::string& { return ticket_; }});
     outcomes_.push_back(outcome ? ErrorOrIncarnation(*outcome) : outcome.error().code);
   }
@@ -121,8 +120,8 @@ TEST_F(WriteQueueTest, PartsWithoutAReservationLeaveAtOnce) {
   EXPECT_THAT(part_counts_, ElementsAre(1, 1, 1));
 }
 
-TEST_F(WriteQueueTest, PartsOfABusyClientWaitForThePreviousReply) {
-  for (int count = 0; count < 100; ++count) node_.post([this] { scope_.spawn(occupy_throttle()); });
+TEST_F(WriteQueueTest, BulkPartsWaitForThePreviousReply) {
+  is_bulk_ = true;
   allowance_.set_limit(unreserved_bytes_ = kGiB);
   send_parts(3);
   EXPECT_THAT(part_counts_, ElementsAre(1, 2));

@@ -9,12 +9,12 @@ namespace leasefs::data {
 namespace {
 
 constexpr uint64_t kSmallSize = 47'008;
-constexpr Duration kLongWait = 1s;
+constexpr uint64_t kManyChannels = 4000;
 
 class WriteCoalescerTest : public testing::Test {
  protected:
-  void receive_write(uint64_t byte_count, Duration grant_wait, bool is_link_saturated = true) {
-    node_.post([=, this] { scope_.spawn(pass_write(byte_count, grant_wait, is_link_saturated)); });
+  void receive_write(uint64_t byte_count, uint64_t channel_count, size_t part_count = 1) {
+    node_.post([=, this] { scope_.spawn(pass_write(byte_count, channel_count, part_count)); });
     simulator.run_for(1us);
   }
 
@@ -22,8 +22,8 @@ class WriteCoalescerTest : public testing::Test {
   size_t passed_count = 0;
 
  private:
-  Task<> pass_write(uint64_t byte_count, Duration grant_wait, bool is_link_saturated) {
-    co_await coalescer_.hold_write(byte_count, grant_wait, is_link_saturated);
+  Task<> pass_write(uint64_t byte_count, uint64_t channel_count, size_t part_count) {
+    co_await coalescer_.hold_write(byte_count, part_count, get_bulk_delay(channel_count));
     ++passed_count;
   }
 
@@ -33,30 +33,31 @@ class WriteCoalescerTest : public testing::Test {
 };
 
 TEST_F(WriteCoalescerTest, SmallWritesPassTogetherAfterTheHoldOfTheFirst) {
-  receive_write(kSmallSize, kLongWait);
+  receive_write(kSmallSize, kManyChannels);
   simulator.run_for(90ms);
-  receive_write(kSmallSize, kLongWait);
+  receive_write(kSmallSize, kManyChannels);
   EXPECT_EQ(passed_count, 0);
   simulator.run_for(20ms);
   EXPECT_EQ(passed_count, 2);
 }
 
-TEST_F(WriteCoalescerTest, LargeWritesAndThoseThatOvertookTheQueueAreNotHeld) {
-  receive_write(kSmallSize, kLongWait);
-  receive_write(kMiB, kLongWait);
-  receive_write(kSmallSize, 10ms);
+TEST_F(WriteCoalescerTest, LargePartsAndTheWritesOfAnOnlyClientAreNotHeld) {
+  receive_write(kMiB, kManyChannels, /*part_count=*/20);
+  receive_write(kMiB, kManyChannels);
+  receive_write(kSmallSize, 1);
   EXPECT_EQ(passed_count, 2);
 }
 
-TEST_F(WriteCoalescerTest, LastWriteOfABurstReleasesAll) {
-  receive_write(kSmallSize, kLongWait);
-  receive_write(kSmallSize, kLongWait, /*is_link_saturated=*/false);
-  EXPECT_EQ(passed_count, 2);
+TEST_F(WriteCoalescerTest, WritesOfAFewClientsAreHeldBriefly) {
+  receive_write(kSmallSize, 5);
+  EXPECT_EQ(passed_count, 0);
+  simulator.run_for(3ms);
+  EXPECT_EQ(passed_count, 1);
 }
 
 TEST_F(WriteCoalescerTest, HeldBytesAreLimited) {
   constexpr size_t kWriteCount = 1000;
-  for (size_t index = 0; index < kWriteCount; ++index) receive_write(kSmallSize, kLongWait);
+  for (size_t index = 0; index < kWriteCount; ++index) receive_write(kSmallSize, kManyChannels);
   EXPECT_LE((kWriteCount - passed_count) * kSmallSize, 17 * kMiB);
 }
 
