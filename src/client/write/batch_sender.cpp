@@ -31,8 +31,8 @@ namespace {
 constexpr int kTicketRenewalsPerLease = 8;
 // With this many batches of a layout, or bytes of a pool, a commit waits for throughput and not for
 // the latency of one WRITE.
-constexpr size_t kMinBulkBatchCount = 16;
-constexpr uint64_t kMinBulkBacklogBytes = 8 * kMiB;
+constexpr size_t kMinBulkBatchCount = 4;
+constexpr uint64_t kMinBulkBacklogBytes = 2 * kMiB;
 
 void add_acknowledgement(Acknowledgements& acknowledged, uint64_t incarnation, uint64_t epoch) {
   if (acknowledged.batch_count == 0 || acknowledged.incarnation != incarnation) {
