@@ -15,6 +15,10 @@ constexpr uint64_t get_write_cost(uint64_t payload_size) {
   return std::max(payload_size, kMinBatchCost);
 }
 
+// From this cost on, a WRITE gains little from further parts. A smaller one grows after its
+// RESERVE.
+inline constexpr uint64_t kLargeWriteCost = 256 * kKiB;
+
 // Write::Reply::unreserved_bytes holds for this long.
 inline constexpr Duration kUnreservedBytesLifetime = 1s;
 // A client may have this much more in flight to all servers together, unless the latest reply has

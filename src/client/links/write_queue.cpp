@@ -8,11 +8,9 @@
 namespace leasefs::client {
 namespace {
 
-// From this cost on, a WRITE gains little from further parts, and waits for none.
-constexpr uint64_t kLargeWriteCost = 256 * kKiB;
 constexpr uint64_t kMaxCombinedCost = kMiB;
-// The server does not count the parts that join after the RESERVE. Its window follows the measured
-// delay, so it adapts to them, and this limit bounds the delay until it has.
+// The server can only estimate the parts that join after the RESERVE. This bounds its error, for a
+// WRITE above kLargeWriteCost.
 constexpr uint64_t kMaxCostPerReservedByte = 5;
 // Bounds the delay behind a WRITE to a slow disk.
 constexpr Duration kMaxReplyWait = 100ms;
@@ -150,7 +148,9 @@ Task<Status> WriteQueue::reserve_bytes(PendingWrite& write) {
     ungranted_small_write_count_ -= small_count;
     changed_.notify_all();
   };
-  write.max_cost = std::min(write.max_cost, small_count * kMaxCostPerReservedByte * write.cost);
+  write.max_cost =
+      std::min(write.max_cost,
+               small_count * std::max(kLargeWriteCost, kMaxCostPerReservedByte * write.cost));
   write.reservation_id = runtime_.generate_random() | 1;
   pb::Reserve::Request request;
   request.set_reservation_id(write.reservation_id);

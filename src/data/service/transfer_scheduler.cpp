@@ -13,6 +13,7 @@ constexpr size_t kMinGrantCount = 2;
 constexpr uint64_t kMemoryLimit = 192 * kMiB;
 // Bounds how long a paused or unreachable client holds a part of that limit.
 constexpr Duration kOverdueTimeout = 2s;
+constexpr uint64_t kGrowthSmoothingFactor = 8;
 constexpr uint64_t kMaxSmallReadBytes = 256 * kKiB;
 constexpr Duration kSmallReadMemory = 10s;
 // Clients wait for a grant without a timeout, so a server that makes no progress must tell them.
@@ -34,8 +35,11 @@ Future<Status> TransferScheduler::reserve_bytes(const pb::Reserve::Request& requ
                                                 const rpc::ChannelPointer& channel) {
   const Promise<Status> promise(runtime_);
   const uint64_t id = request.reservation_id();
-  const auto [position, is_new] = reservations_.try_emplace(
-      id, Reservation{.promise = promise, .channel = channel, .byte_count = request.byte_count()});
+  const auto [position, is_new] =
+      reservations_.try_emplace(id, Reservation{.promise = promise,
+                                                .channel = channel,
+                                                .requested_bytes = request.byte_count(),
+                                                .byte_count = request.byte_count()});
   if (!is_new) {
     promise.set_value({});
     return promise.get_future();
@@ -65,13 +69,20 @@ void TransferScheduler::release_reservation(uint64_t id) {
   issue_grants();
 }
 
-void TransferScheduler::record_arrival(uint64_t id, LocalTime first_byte_time) {
+void TransferScheduler::record_arrival(uint64_t id, LocalTime first_byte_time,
+                                       uint64_t byte_count) {
   const auto position = reservations_.find(id);
   if (position == reservations_.end() || position->second.state == State::kWaiting) return;
   const Reservation& reservation = position->second;
   const Duration first_byte_delay =
       std::max<Duration>(first_byte_time - reservation.grant_time, 0s);
-  window_.add_sample({.byte_count = reservation.byte_count,
+  byte_count = std::max(byte_count, reservation.requested_bytes);
+  if (reservation.requested_bytes < kLargeWriteCost) {
+    mean_growth_bytes_ = ((kGrowthSmoothingFactor - 1) * mean_growth_bytes_ + byte_count -
+                          reservation.requested_bytes) /
+                         kGrowthSmoothingFactor;
+  }
+  window_.add_sample({.byte_count = byte_count,
                       .first_byte_time = reservation.grant_time + first_byte_delay,
                       .first_byte_delay = first_byte_delay,
                       .last_byte_delay = runtime_.get_time() - reservation.grant_time,
@@ -142,6 +153,7 @@ void TransferScheduler::grant_reservation(uint64_t id, Reservation& reservation)
   virtual_time_ = std::max(virtual_time_, reservation.queue_position->first);
   queue_.erase(reservation.queue_position);
   waiting_bytes_ -= reservation.byte_count;
+  if (reservation.requested_bytes < kLargeWriteCost) reservation.byte_count += mean_growth_bytes_;
   granted_bytes_ += reservation.byte_count;
   ++granted_count_;
   reservation.state = State::kGranted;

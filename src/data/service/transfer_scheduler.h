@@ -31,10 +31,11 @@ class TransferScheduler {
   // released them.
   Future<Status> reserve_bytes(const pb::Reserve::Request& request,
                                const rpc::ChannelPointer& channel);
-  // These three have no effect for an unknown `id`.
+  // These three have no effect for an unknown `id`. A `byte_count` of 0 stands for the reserved
+  // one.
   void expedite_reservation(uint64_t id);
   void release_reservation(uint64_t id);
-  void record_arrival(uint64_t id, LocalTime first_byte_time);
+  void record_arrival(uint64_t id, LocalTime first_byte_time, uint64_t byte_count = 0);
   // Call it after WriteLoad::finish_write().
   void record_completion();
   // Returns true if a small reply may be sent without a reservation. Such replies use at most about
@@ -56,7 +57,8 @@ class TransferScheduler {
   struct Reservation {
     Promise<Status> promise;
     std::weak_ptr<rpc::Channel> channel;
-    uint64_t byte_count = 0;
+    uint64_t requested_bytes = 0;
+    uint64_t byte_count = 0;  // From the grant on, it includes the expected growth.
     State state = State::kWaiting;
     Queue::iterator queue_position;  // While waiting.
     LocalTime grant_time;
@@ -82,6 +84,7 @@ class TransferScheduler {
   uint64_t granted_bytes_ = 0;
   uint64_t overdue_bytes_ = 0;
   size_t granted_count_ = 0;
+  uint64_t mean_growth_bytes_ = 0;  // By which recent small WRITEs have exceeded their RESERVEs.
   LocalTime window_limited_time_ = LocalTime::min();
   LocalTime congested_until_ = LocalTime::min();
   LocalTime small_reads_until_ = LocalTime::min();

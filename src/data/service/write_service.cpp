@@ -97,7 +97,8 @@ WriteService::Outcome<pb::Write> WriteService::handle_write(rpc::Call<pb::Write>
                                         call.payload_checksums, server_.options.ticket_key);
   CO_RETURN_IF_ERROR(check_server_name(write->request.server_name(), server_.options.name));
   TransferScheduler& scheduler = get_write_scheduler(*call.channel);
-  scheduler.record_arrival(write->request.reservation_id(), call.payload_start_time);
+  scheduler.record_arrival(write->request.reservation_id(), call.payload_start_time,
+                           write->payload_size);
   CO_RETURN_IF_ERROR(write->status);
   Duration max_delay =
       write->request.is_bulk() ? get_bulk_delay(server_.write_load.get_channel_count()) : 0s;

@@ -97,9 +97,9 @@ TEST_F(WriteQueueTest, PartsThatAreQueuedDuringTheWaitForAGrantShareItsWrite) {
 }
 
 TEST_F(WriteQueueTest, MuchLargerBacklogNeedsItsOwnGrant) {
-  send_parts(11);
+  send_parts(22);
   EXPECT_THAT(requested_bytes_, ElementsAre(kQueuedBatchBytes, 6 * kQueuedBatchBytes));
-  EXPECT_THAT(part_counts_, ElementsAre(5, 6));
+  EXPECT_THAT(part_counts_, ElementsAre(16, 6));
 }
 
 TEST_F(WriteQueueTest, EachPartGetsItsOwnOutcomeAndACancelledOneIsNotSent) {

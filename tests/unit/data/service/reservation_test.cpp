@@ -1,4 +1,5 @@
 // RESERVE on a data server, and its window behind a modelled link.
+#include "protocol/flow_control.h"
 #include "protocol/ticket.h"
 #include "unit/data/server_fixture.h"
 
@@ -67,6 +68,18 @@ TEST_F(ReservationTest, UrgentAndThenSmallReservationsGoFirst) {
   std::ignore = reserve_bytes(2, 0);
   EXPECT_EQ(count_replies(5ms), kInitialGrantCount + 1);
   EXPECT_TRUE(small_grant.is_ready());
+}
+
+TEST_F(ReservationTest, GrantCountsTheBytesByWhichRecentWritesHaveGrown) {
+  for (uint64_t id = grants_.size(); id > 0; --id) std::ignore = reserve_bytes(id, 0);
+  for (uint64_t id = 100; id < 132; ++id) {
+    get_value(simulator_.run_task(reserve_bytes(id, kMinBatchCost)));
+    send_payload(id, kLargeWriteCost);
+  }
+  grants_.clear();
+  for (uint64_t id = 200; id < 232; ++id) grants_.push_back(reserve_bytes(id, kMinBatchCost));
+  // The window is 1 MiB.
+  EXPECT_EQ(count_replies(5ms), 5);
 }
 
 using ReplyFlowTest = ServerFixture;
