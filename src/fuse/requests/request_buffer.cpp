@@ -33,10 +33,10 @@ RequestBuffer& RequestBuffer::get_current() {
 }
 
 std::array<std::span<char>, 2> RequestBuffer::prepare_read(LocalTime now) {
-  payload_ = {};
+  finish_request();
   const bool expects_large_write =
       now - large_write_time_.load(std::memory_order_relaxed) < kLargeWriteMemory;
-  if (std::exchange(is_shared_, false) || !expects_large_write) pooled_ = {};
+  if (!expects_large_write) pooled_ = {};
   if (!expects_large_write) return {{{memory_.get(), kWriteHeaderSize + max_payload_size_}, {}}};
   if (pooled_.empty()) pooled_ = Buffer::allocate(max_payload_size_);
   return {{{memory_.get(), kWriteHeaderSize}, {pooled_.data(), pooled_.size()}}};
@@ -57,6 +57,11 @@ std::span<char> RequestBuffer::finish_read(size_t size, LocalTime now) {
     }
   }
   return {memory_.get(), size};
+}
+
+void RequestBuffer::finish_request() {
+  payload_ = {};
+  if (std::exchange(is_shared_, false)) pooled_ = {};
 }
 
 void RequestBuffer::release_unused_memory() {

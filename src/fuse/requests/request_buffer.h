@@ -31,6 +31,8 @@ class RequestBuffer {
   [[nodiscard]] std::string_view get_payload() const { return payload_; }
   // Null, or a buffer that contains the payload and is never changed again.
   [[nodiscard]] const Buffer* get_payload_owner() const { return is_shared_ ? &pooled_ : nullptr; }
+  // Ends the lifetime of the payload, as the next prepare_read() would.
+  void finish_request();
   // Call it before a long wait.
   void release_unused_memory();
 

@@ -8,13 +8,16 @@
 
 #include <csignal>
 
+#include "common/host.h"
 #include "fuse/requests/kernel_connection.h"
 #include "fuse/requests/request.h"
 
 namespace leasefs::fuse {
 namespace {
 
-constexpr size_t kMaxParkedThreadCount = 64;
+// Ending a thread and starting another costs as much as 50 requests, and all ranks may block at
+// once.
+constexpr size_t kMaxParkedThreadCount = 256;
 // A reader that has found requests waiting for this long gets help.
 constexpr Duration kBacklogDuration = 200us;
 // Sleeping for less than this costs more CPU time than it saves.
@@ -36,7 +39,8 @@ RequestLoop::RequestLoop(FileSystem& file_system, const Runtime& runtime,
       session_(file_system.kernel_session),
       runtime_(runtime),
       interrupt_monitor_(interrupt_monitor),
-      stop_event_(eventfd(0, EFD_CLOEXEC)) {}
+      stop_event_(eventfd(0, EFD_CLOEXEC)),
+      max_reader_count_(std::max<size_t>(get_usable_core_count(), 2)) {}
 
 Status RequestLoop::run(const std::function<void()>& on_stall) {
   if (stop_event_.get_number() < 0 || fcntl(fuse_session_fd(session_), F_SETFL, O_NONBLOCK) != 0) {
@@ -128,14 +132,13 @@ void RequestLoop::run_worker() {
     } else if (now - *busy_since >= kBacklogDuration) {
       busy_since = now;
       const MutexLock lock(mutex_);
-      if (polling_count_ == 0) add_reader();
+      if (polling_count_ == 0 && reader_count_ < max_reader_count_) add_reader();
     }
     if (!serve_request(*message)) {
       busy_poll_end = now + kBusyPollDuration;
     } else {
       busy_since.reset();
-      const MutexLock lock(mutex_);
-      ++reader_count_;
+      if (!resume_reading(buffer)) break;
     }
   }
   record_thread_exit();
@@ -181,12 +184,7 @@ bool RequestLoop::wait_for_work() {
   // A reader that is already polling may not know of the earliest deferred reply.
   if (reader_count_ > 1 && (deferred_replies_.empty() || reader_count_ - polling_count_ > 1)) {
     --reader_count_;
-    if (parked_threads_.size() >= kMaxParkedThreadCount) return false;
-    ThreadSignal wakeup;
-    parked_threads_.push_back(&wakeup);
-    lock.unlock();
-    wakeup.wait();
-    return true;
+    return park_thread(lock);
   }
   std::optional<timespec> timeout;
   if (!deferred_replies_.empty()) {
@@ -201,6 +199,27 @@ bool RequestLoop::wait_for_work() {
   ppoll(events.data(), events.size(), timeout ? &*timeout : nullptr, nullptr);
   lock.lock();
   --polling_count_;
+  return true;
+}
+
+bool RequestLoop::resume_reading(RequestBuffer& buffer) {
+  MutexLock lock(mutex_);
+  // A reader that is polling may not know of this thread's deferred reply.
+  if (reader_count_ < max_reader_count_ || polling_count_ > 0 || result_) {
+    ++reader_count_;
+    return true;
+  }
+  buffer.finish_request();
+  buffer.release_unused_memory();
+  return park_thread(lock);
+}
+
+bool RequestLoop::park_thread(MutexLock<Mutex>& lock) {
+  if (parked_threads_.size() >= kMaxParkedThreadCount) return false;
+  ThreadSignal wakeup;
+  parked_threads_.push_back(&wakeup);
+  lock.unlock();
+  wakeup.wait();
   return true;
 }
 

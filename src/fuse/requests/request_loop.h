@@ -12,6 +12,7 @@
 #include "common/mutex.h"
 #include "common/real_runtime.h"
 #include "fuse/requests/interrupt_monitor.h"
+#include "fuse/requests/request_buffer.h"
 #include "system/files.h"
 
 namespace leasefs::fuse {
@@ -20,8 +21,8 @@ struct FileSystem;
 
 // One thread, the *reader*, serves request after request without a context switch. It hands that
 // role to another thread before a handler blocks, which the handler must announce with
-// announce_blocking() unless it waits for a task. A backlog adds readers, and they park again when
-// it has ended. The number of blocked handlers has no limit.
+// announce_blocking() unless it waits for a task. A backlog adds readers, up to one per core, and
+// they park again when it has ended. The number of blocked handlers has no limit.
 class RequestLoop {
  public:
   RequestLoop(FileSystem& file_system, const Runtime& runtime, InterruptMonitor& interrupt_monitor);
@@ -49,6 +50,10 @@ class RequestLoop {
   void send_due_replies(LocalTime now);
   // Returns false if the calling thread, which is then no reader, should exit.
   bool wait_for_work();
+  // The same, after a handler that has blocked.
+  bool resume_reading(RequestBuffer& buffer);
+  // The calling thread is no reader. Returns as wait_for_work().
+  bool park_thread(MutexLock<Mutex>& lock) ABSL_NO_THREAD_SAFETY_ANALYSIS;
   void release_reader_role();
   void stop(Status status);
   void add_reader() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -58,6 +63,7 @@ class RequestLoop {
   const Runtime& runtime_;
   InterruptMonitor& interrupt_monitor_;
   system::FileDescriptor stop_event_;
+  size_t max_reader_count_;
 
   std::atomic<LocalTime> large_write_time_{LocalTime()};  // See RequestBuffer.
   // The first key of `deferred_replies_`, so that a request without a due reply takes no lock.

@@ -28,6 +28,7 @@ client::AppendOptions AppendTracker::begin_request(uint64_t caller, ByteRange ke
     return options;
   }
   if (!sequence_) sequence_ = std::make_shared<Sequence>(caller);
+  may_have_sequence_ = true;
   sequence_->kernel_end = kernel_range.end;
   sequence_->is_last_request = false;
   options.may_continue = [reference = std::weak_ptr(sequence_),
@@ -47,7 +48,9 @@ void AppendTracker::finish_request(uint64_t end) {
 }
 
 void AppendTracker::end_call() {
+  if (!may_have_sequence_) return;
   const MutexLock lock(mutex_);
+  may_have_sequence_ = false;
   sequence_.reset();
 }
 

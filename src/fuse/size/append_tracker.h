@@ -3,6 +3,7 @@
 // journal/fuse-appends.md.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -30,6 +31,7 @@ class AppendTracker {
   // Requests that may belong to one call.
   struct Sequence;
 
+  std::atomic<bool> may_have_sequence_ = false;  // Spares other writes the mutex.
   Mutex mutex_;
   std::shared_ptr<Sequence> sequence_ ABSL_GUARDED_BY(mutex_);  // Null if its call has ended.
 };

@@ -6,6 +6,7 @@ namespace leasefs::fuse {
 
 void KernelSize::add_candidate(uint64_t size, LocalTime fetch_time) {
   const MutexLock lock(mutex_);
+  end_settled_state();
   // The kernel discards a reply whose request has preceded the end of the write.
   const bool precedes_write = fetch_time != LocalTime() && fetch_time <= write_time_;
   if (size < written_range_.end && !precedes_write) written_range_ = {};
@@ -22,17 +23,20 @@ void KernelSize::add_candidate(uint64_t size, LocalTime fetch_time) {
 
 void KernelSize::mark_size_unknown() {
   const MutexLock lock(mutex_);
+  end_settled_state();
   for (SizeSet* sizes : {&candidates_, &present_sizes_, &final_sizes_}) sizes->add_every_size();
 }
 
 void KernelSize::begin_overwrite(pid_t thread_id) {
   const MutexLock lock(mutex_);
+  end_settled_state();
   end_call();
   call_ = {.thread_id = thread_id, .is_overwrite = true};
 }
 
 void KernelSize::set_exact_size(uint64_t size, pid_t thread_id) {
   const MutexLock lock(mutex_);
+  end_settled_state();
   end_call();
   call_ = {.thread_id = thread_id, .is_overwrite = true, .size = size};
   written_range_ = {};
@@ -42,7 +46,12 @@ void KernelSize::set_exact_size(uint64_t size, pid_t thread_id) {
 }
 
 void KernelSize::extend_to(uint64_t end, pid_t thread_id) {
+  if (end < settled_size_) {
+    settled_write_end_ = end;
+    if (end < settled_size_) return;  // Otherwise end_settled_state() may have missed the store.
+  }
   const MutexLock lock(mutex_);
+  end_settled_state();
   // A request of the same thread may continue its call.
   if (call_ && (call_->is_overwrite || call_->thread_id != thread_id)) end_call();
   call_ = {.thread_id = thread_id, .size = end};
@@ -50,10 +59,24 @@ void KernelSize::extend_to(uint64_t end, pid_t thread_id) {
   final_sizes_.raise_sizes(end);
   present_sizes_.add_sizes(final_sizes_);
   for (ProbeState& probe : probes_) probe.max_write_end = std::max(probe.max_write_end, end);
+  const uint64_t min_size = std::min(candidates_.get_min_size(), final_sizes_.get_min_size());
+  if (end < min_size && present_sizes_ == final_sizes_ && probes_.empty() &&
+      truncating_open_count_ == 0) {
+    settled_write_end_ = 0;
+    settled_size_ = min_size;
+  }
+}
+
+void KernelSize::end_settled_state() {
+  if (settled_size_ == 0) return;
+  settled_size_ = 0;
+  if (const uint64_t end = settled_write_end_; end > 0) call_ = {.size = end};
 }
 
 void KernelSize::record_write(ByteRange range) {
+  if (!range.is_empty() && range.end < settled_size_) return;
   const MutexLock lock(mutex_);
+  end_settled_state();
   const bool is_continuation = !range.is_empty() && range.offset == written_range_.end;
   written_range_ = is_continuation ? written_range_.get_hull(range) : range;
   write_time_ = std::chrono::steady_clock::now();
@@ -66,11 +89,13 @@ uint64_t KernelSize::find_write_start(uint64_t end) const {
 
 void KernelSize::end_call_of_thread(pid_t thread_id) {
   const MutexLock lock(mutex_);
+  end_settled_state();
   if (thread_id != 0 && call_ && call_->thread_id == thread_id) end_call();
 }
 
 void KernelSize::end_any_call() {
   const MutexLock lock(mutex_);
+  end_settled_state();
   end_call();
 }
 
@@ -81,6 +106,7 @@ void KernelSize::end_call() {
 
 void KernelSize::begin_truncating_open() {
   const MutexLock lock(mutex_);
+  end_settled_state();
   ++truncating_open_count_;
 }
 
@@ -97,6 +123,7 @@ void KernelSize::allow_writes() {
 
 KernelSize::Probe KernelSize::begin_probe(uint64_t size) {
   const MutexLock lock(mutex_);
+  end_settled_state();
   return probes_.insert(probes_.end(), {.start_time = std::chrono::steady_clock::now(),
                                         .first_call = call_,
                                         .fresh_sizes = SizeSet(size)});
@@ -130,6 +157,7 @@ KernelSize::ProbeResult KernelSize::finish_probe(Probe probe, std::optional<uint
 }
 
 bool KernelSize::may_equal(uint64_t size) const {
+  if (size < settled_size_) return false;
   const MutexLock lock(mutex_);
   return candidates_.contains_size(size) || (size == 0 && truncating_open_count_ > 0);
 }

@@ -16,6 +16,7 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <list>
 #include <optional>
 
@@ -26,7 +27,8 @@
 
 namespace leasefs::fuse {
 
-// Thread-safe. A `thread_id` of 0 is an unidentified thread.
+// Thread-safe. A `thread_id` of 0 is an unidentified thread. A write that ends below every size
+// that the kernel may have takes no lock.
 class KernelSize {
   struct LockedCall {
     pid_t thread_id = 0;
@@ -90,8 +92,15 @@ class KernelSize {
 
  private:
   void end_call() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Call it before any change of the state.
+  void end_settled_state() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  mutable Mutex mutex_;
+  // While it is not 0, no size in any set is lower, and the end of a call changes no set.
+  std::atomic<uint64_t> settled_size_ = 0;
+  // The end of the latest write meanwhile, in place of `call_`.
+  alignas(64) std::atomic<uint64_t> settled_write_end_ = 0;
+
+  alignas(64) mutable Mutex mutex_;
   // For may_equal(). A probe cannot narrow it, because a write may wait with an earlier size.
   SizeSet candidates_ ABSL_GUARDED_BY(mutex_);
   // What the kernel may have or get from a reply in flight: now, and after `call_` has ended.

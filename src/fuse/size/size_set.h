@@ -43,6 +43,10 @@ class SizeSet {
            std::ranges::any_of(sizes_, [=](uint64_t size) { return start <= size && size < end; });
   }
   [[nodiscard]] bool has_size_below(uint64_t end) const { return has_size_within(0, end); }
+  [[nodiscard]] uint64_t get_min_size() const {
+    return sizes_.empty() ? 0 : std::ranges::min(sizes_);
+  }
+  bool operator==(const SizeSet&) const = default;
   [[nodiscard]] std::optional<uint64_t> get_only_size() const {
     return sizes_.size() == 1 ? std::optional(sizes_.front()) : std::nullopt;
   }
