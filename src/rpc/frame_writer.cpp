@@ -26,12 +26,14 @@ class SplicePipe {
   SplicePipe() = default;
   SplicePipe(const SplicePipe&) = delete;
   ~SplicePipe() {
-    if (ends_[0] >= 0) std::ranges::for_each(ends_, close);
+    for (const int descriptor : {ends_[0], ends_[1], null_device_}) {
+      if (descriptor >= 0) close(descriptor);
+    }
   }
 
   // Returns the same as send_vectors().
   ssize_t splice_vectors(int socket, std::span<iovec> vectors, bool has_more) {
-    const bool is_open = ends_[0] >= 0 || pipe2(ends_.data(), O_CLOEXEC | O_NONBLOCK) == 0;
+    const bool is_open = ends_[0] >= 0 || open_pipe();
     const ssize_t piped_size =
         is_open ? vmsplice(ends_[1], vectors.data(), vectors.size(), SPLICE_F_NONBLOCK) : -1;
     // The process has no free descriptor, or its container forbids vmsplice().
@@ -47,11 +49,26 @@ class SplicePipe {
   }
 
  private:
+  // The pipes of a user share a limit, beyond which all its new pipes shrink. It does not bind
+  // root, as which mounts and servers usually run.
+  bool open_pipe() {
+    constexpr int kLargePipeSize = kMiB;
+    if (pipe2(ends_.data(), O_CLOEXEC | O_NONBLOCK) != 0) return false;
+    if (geteuid() == 0) null_device_ = open("/dev/null", O_WRONLY | O_CLOEXEC);
+    if (null_device_ >= 0) fcntl(ends_[1], F_SETPIPE_SZ, kLargePipeSize);
+    return true;
+  }
+
+  // For what a full socket has not taken. A large pipe drops it without a copy.
   void discard_bytes(ssize_t size) const {
+    size -= std::max<ssize_t>(
+        null_device_ < 0 ? 0 : splice(ends_[0], nullptr, null_device_, nullptr, size, 0), 0);
+    if (size == 0) return;
     LEASEFS_CHECK(read(ends_[0], std::make_unique_for_overwrite<char[]>(size).get(), size) == size);
   }
 
   std::array<int, 2> ends_{-1, -1};
+  int null_device_ = -1;
 };
 
 }  // namespace
