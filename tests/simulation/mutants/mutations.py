@@ -90,6 +90,24 @@ MUTATIONS = {
         [Edit("src/client/write/writer.cpp", "call.has_stamp_lease ? last", "true ? last")],
         "MARGIN_WAIT",
     ),
+    # A staged write outside a stamp lease does not wait for the margin.
+    "staged_margin_wait": Mutation(
+        [Edit("src/client/staging/stamp_rule.cpp", "layout.get_stamp_margin().count()", "0")]
+    ),
+    # Adjacent staged writes share a stamp although it is valid for only one of them.
+    "staged_merge_interval": Mutation(
+        [
+            Edit(
+                "src/client/staging/stamp_rule.cpp",
+                "next.earliest > stamps.latest || next.latest < stamps.earliest",
+                "false",
+            )
+        ]
+    ),
+    # The size and reads miss the writes that are still in staging buffers.
+    "staged_visibility": Mutation(
+        [Edit("src/client/write/writer.h", "{ stager_.revoke_authorization(); }", "{}")]
+    ),
     # Stamp leases are granted before the other writers know the margin.
     "stamp_margin_callback": Mutation(
         [

@@ -9,11 +9,13 @@ constexpr Duration kRoundTrip = 2ms;
 constexpr Duration kStampLeaseDuration = 2s;
 constexpr uint64_t kRowLength = 4;
 
-class StampLeaseScenario : public Scenario {
+// The parameter is true if the calls use staging buffers.
+class StampLeaseScenario : public Scenario, public testing::WithParamInterface<bool> {
  protected:
   using RowFunction = std::function<ByteRange(uint64_t index)>;
 
   void SetUp() override {
+    simulator.set_size_limit("small_calls_before_staging", GetParam() ? 1 : UINT64_MAX);
     Scenario::SetUp();
     cluster.get_network().set_options({.delay = {kRoundTrip / 2, kRoundTrip / 2 + 1us}});
     holder_ = &add_client();
@@ -95,14 +97,16 @@ class StampLeaseScenario : public Scenario {
   SimulatedTime last_grant_time_;
 };
 
-TEST_F(StampLeaseScenario, SequentialWritersWaitOnlyAtFirst) {
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutStaging, StampLeaseScenario, testing::Bool());
+
+TEST_P(StampLeaseScenario, SequentialWritersWaitOnlyAtFirst) {
   const auto get_later_row = [](uint64_t index) { return get_row(300 + index); };
   EXPECT_LE(write_rows({{holder_, get_row}, {other_, get_later_row}}, 300), 8);
   expect_content();
 }
 
 // As the ranks of a mount do when they extend a file. None alone makes 8 calls per second.
-TEST_F(StampLeaseScenario, HandlesThatTakeTurnsWithLargeCallsGetLeases) {
+TEST_P(StampLeaseScenario, HandlesThatTakeTurnsWithLargeCallsGetLeases) {
   constexpr uint64_t kHandleCount = 8;
   constexpr uint64_t kRecordSize = 256 * kKiB;
   std::vector<Client*> handles;
@@ -119,14 +123,14 @@ TEST_F(StampLeaseScenario, HandlesThatTakeTurnsWithLargeCallsGetLeases) {
   expect_content(handles);
 }
 
-TEST_F(StampLeaseScenario, LateWriterGetsItsSegmentFromTheLeaseOfItsNeighbour) {
+TEST_P(StampLeaseScenario, LateWriterGetsItsSegmentFromTheLeaseOfItsNeighbour) {
   obtain_lease(*holder_);
   EXPECT_LE(write_rows({{other_, [](uint64_t index) { return get_row(40 + index); }}}, 60), 8);
   EXPECT_EQ(write_rows({{holder_, [](uint64_t index) { return get_row(20 + index); }}}, 20), 0);
   expect_content();
 }
 
-TEST_F(StampLeaseScenario, StridedWritersWithSeveralLengthsWaitOnlyAtFirst) {
+TEST_P(StampLeaseScenario, StridedWritersWithSeveralLengthsWaitOnlyAtFirst) {
   const auto make_function = [](std::array<ByteRange, 3> records) -> RowFunction {
     return [records](uint64_t index) {
       const uint64_t base = index / records.size() * 21;
@@ -141,7 +145,7 @@ TEST_F(StampLeaseScenario, StridedWritersWithSeveralLengthsWaitOnlyAtFirst) {
   expect_content();
 }
 
-TEST_F(StampLeaseScenario, WritersOfUnevenTilesWaitOnlyInTheFirstPlanes) {
+TEST_P(StampLeaseScenario, WritersOfUnevenTilesWaitOnlyInTheFirstPlanes) {
   // A plane has 12 lines of 8 bytes.
   const auto make_function = [](ByteRange columns, ByteRange lines) -> RowFunction {
     return [=](uint64_t index) {
@@ -169,7 +173,7 @@ TEST_F(StampLeaseScenario, WritersOfUnevenTilesWaitOnlyInTheFirstPlanes) {
   expect_content({&third, &fourth});
 }
 
-TEST_F(StampLeaseScenario, LeasedAndOrdinaryWritesOutrankEachOther) {
+TEST_P(StampLeaseScenario, LeasedAndOrdinaryWritesOutrankEachOther) {
   obtain_lease(*holder_);
   write_range(*other_, get_row(20));
   EXPECT_FALSE(write_range(*holder_, get_row(20)));
@@ -178,7 +182,7 @@ TEST_F(StampLeaseScenario, LeasedAndOrdinaryWritesOutrankEachOther) {
   expect_content();
 }
 
-TEST_F(StampLeaseScenario, WriterThatOpensDuringALeaseObservesTheMargin) {
+TEST_P(StampLeaseScenario, WriterThatOpensDuringALeaseObservesTheMargin) {
   obtain_lease(*holder_);
   Client& late = add_client();
   write_range(late, get_row(20));
@@ -186,7 +190,7 @@ TEST_F(StampLeaseScenario, WriterThatOpensDuringALeaseObservesTheMargin) {
   expect_content({&late});
 }
 
-TEST_F(StampLeaseScenario, NoLeaseIsGrantedUntilEveryWriterHasTheMargin) {
+TEST_P(StampLeaseScenario, NoLeaseIsGrantedUntilEveryWriterHasTheMargin) {
   hold_frames<pb::SetStampMargin>(*other_, rpc::FrameKind::kRequest);
   EXPECT_EQ(write_rows({{holder_, get_row}}, 20), 20);
   write_range(*other_, get_row(20));
@@ -196,7 +200,7 @@ TEST_F(StampLeaseScenario, NoLeaseIsGrantedUntilEveryWriterHasTheMargin) {
   expect_content();
 }
 
-TEST_F(StampLeaseScenario, WritersOfTheSameRowsKeepTheirOrder) {
+TEST_P(StampLeaseScenario, WritersOfTheSameRowsKeepTheirOrder) {
   write_rows({{holder_, get_row}, {other_, get_row}}, 60);
   simulator.run_for(kStampLeaseDuration);
   const auto get_later_row = [](uint64_t index) { return get_row(60 + index); };
@@ -204,7 +208,7 @@ TEST_F(StampLeaseScenario, WritersOfTheSameRowsKeepTheirOrder) {
   expect_content();
 }
 
-TEST_F(StampLeaseScenario, LeaseStartsAfterTheCallsThatWereStampedWithoutTheMargin) {
+TEST_P(StampLeaseScenario, LeaseStartsAfterTheCallsThatWereStampedWithoutTheMargin) {
   Client& ahead = add_skewed_client(rpc::FrameKind::kRequest);
   Client& behind = add_skewed_client(rpc::FrameKind::kReply);
   write_rows({{&behind, get_row}}, 3);
@@ -215,7 +219,7 @@ TEST_F(StampLeaseScenario, LeaseStartsAfterTheCallsThatWereStampedWithoutTheMarg
   expect_content({&ahead, &behind});
 }
 
-TEST_F(StampLeaseScenario, NextHolderOutranksThePreviousOneDespiteALargerMargin) {
+TEST_P(StampLeaseScenario, NextHolderOutranksThePreviousOneDespiteALargerMargin) {
   Client& next = add_skewed_client(rpc::FrameKind::kReply);
   obtain_lease(*other_, 60);
   obtain_lease(next);
@@ -229,7 +233,7 @@ TEST_F(StampLeaseScenario, NextHolderOutranksThePreviousOneDespiteALargerMargin)
   expect_content({&next});
 }
 
-TEST_F(StampLeaseScenario, ExpiredLeaseIsNotUsedAlthoughItsStampsWouldPrecedeTheExpiry) {
+TEST_P(StampLeaseScenario, ExpiredLeaseIsNotUsedAlthoughItsStampsWouldPrecedeTheExpiry) {
   Client& previous = add_skewed_client(rpc::FrameKind::kReply);
   cluster.get_monitor().observe_replies<pb::LeaseStamps>(
       [this](auto&, const auto&, const auto&, auto&) { last_grant_time_ = simulator.get_time(); });
@@ -244,7 +248,7 @@ TEST_F(StampLeaseScenario, ExpiredLeaseIsNotUsedAlthoughItsStampsWouldPrecedeThe
   expect_content({&previous});
 }
 
-TEST_F(StampLeaseScenario, CallThatEndsBeyondTheLeaseWaits) {
+TEST_P(StampLeaseScenario, CallThatEndsBeyondTheLeaseWaits) {
   const auto get_first_record = [](uint64_t index) { return get_row(2 * index); };
   const auto get_second_record = [](uint64_t index) { return get_row(2 * index + 1); };
   write_rows({{holder_, get_first_record}, {other_, get_second_record}}, 20);
@@ -254,7 +258,7 @@ TEST_F(StampLeaseScenario, CallThatEndsBeyondTheLeaseWaits) {
   expect_content();
 }
 
-TEST_F(StampLeaseScenario, LeaseEndsWithItsTerm) {
+TEST_P(StampLeaseScenario, LeaseEndsWithItsTerm) {
   obtain_lease(*holder_);
   fail_over();
   write_range(*holder_, get_row(1));
@@ -264,7 +268,7 @@ TEST_F(StampLeaseScenario, LeaseEndsWithItsTerm) {
   expect_content();
 }
 
-TEST_F(StampLeaseScenario, LeasedWriteOutranksAnOnlyWriterBetweenARecallAndTheNextGrant) {
+TEST_P(StampLeaseScenario, LeasedWriteOutranksAnOnlyWriterBetweenARecallAndTheNextGrant) {
   Client& holder = add_skewed_client(rpc::FrameKind::kReply);
   obtain_lease(holder);
   auto recall = start_task(recall_file(), 0s);
@@ -281,7 +285,7 @@ TEST_F(StampLeaseScenario, LeasedWriteOutranksAnOnlyWriterBetweenARecallAndTheNe
   expect_content({&holder});
 }
 
-TEST_F(StampLeaseScenario, TruncateRemovesLeasedWritesAndKeepsLaterOnes) {
+TEST_P(StampLeaseScenario, TruncateRemovesLeasedWritesAndKeepsLaterOnes) {
   obtain_lease(*holder_);
   ASSERT_THAT(run_task(other_->file->truncate_file(10, false)), is_ok());
   expected_content_.resize(10);
@@ -289,7 +293,7 @@ TEST_F(StampLeaseScenario, TruncateRemovesLeasedWritesAndKeepsLaterOnes) {
   expect_content();
 }
 
-TEST_F(StampLeaseScenario, LeasedWriteOutranksARelaxedWriteOfItsClient) {
+TEST_P(StampLeaseScenario, LeasedWriteOutranksARelaxedWriteOfItsClient) {
   obtain_lease(*holder_);
   Client relaxed{
       holder_->machine,
@@ -301,7 +305,7 @@ TEST_F(StampLeaseScenario, LeasedWriteOutranksARelaxedWriteOfItsClient) {
   expect_content({&relaxed});
 }
 
-TEST_F(StampLeaseScenario, LeasedWriteFromALaggingClockFailsItsCommit) {
+TEST_P(StampLeaseScenario, LeasedWriteFromALaggingClockFailsItsCommit) {
   obtain_lease(*holder_);
   expect_content();
   holder_->machine.get_node().stop_clock(100ms);
@@ -314,7 +318,7 @@ TEST_F(StampLeaseScenario, LeasedWriteFromALaggingClockFailsItsCommit) {
   EXPECT_EQ(read_file(), content);
 }
 
-TEST_F(StampLeaseScenario, IrregularWritesWaitForTheMarginOnlyWhileLeasesExist) {
+TEST_P(StampLeaseScenario, IrregularWritesWaitForTheMarginOnlyWhileLeasesExist) {
   const auto measure_wait = [this] {
     const SimulatedTime start_time = simulator.get_time();
     write_range(*other_, {0, 1});
