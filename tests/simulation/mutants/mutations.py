@@ -79,7 +79,7 @@ MUTATIONS = {
     ),
     # A commit counts acknowledgements from an earlier run of a data server.
     "commit_incarnation_check": Mutation(
-        [Edit("src/metadata/layout/commit_service.cpp", "is_current ?", "true ?")]
+        [Edit("src/metadata/layout/commit_checker.cpp", "is_current ?", "true ?")]
     ),
     # A write returns before every later stamp is known to outrank it.
     "write_ordering_wait": Mutation(
