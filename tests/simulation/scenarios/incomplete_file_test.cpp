@@ -185,6 +185,16 @@ TEST_F(IncompleteFileScenario, InterleavedRewriteCountsAfterAPartialOne) {
   EXPECT_FALSE(may_be_incomplete());
 }
 
+TEST_F(IncompleteFileScenario, RewriteMustReachTheEndOfTheAbortedBatches) {
+  commit_writes({{0, "olds"}});
+  add_expired_writer({{600, "LOST"}});
+  fail_over();
+  commit_writes({{0, std::string(603, 'n')}});
+  EXPECT_TRUE(may_be_incomplete());
+  commit_writes({{603, "n"}});
+  EXPECT_FALSE(may_be_incomplete());
+}
+
 TEST_F(IncompleteFileScenario, TruncateCompletesAShorterRewrite) {
   commit_writes({{0, "oldsoldsolds"}});
   add_expired_writer({{0, "LOST"}});
