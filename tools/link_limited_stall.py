@@ -85,6 +85,7 @@ def prepare_event(cluster: Any, options: argparse.Namespace, size: int) -> None:
 
 def start_event(cluster: Any, options: argparse.Namespace, is_done: Callable[[], bool]) -> None:
     event, rack = options.event, cluster.list_rack(0)
+    failed_nodes = cluster.list_nodes("ds")[:options.failed_servers]
     restarted_nodes = {"restart-data": cluster.list_nodes("ds"), "restart-rack": rack,
                        "restart-all": cluster.list_nodes()}
     if event in restarted_nodes:
@@ -102,9 +103,10 @@ def start_event(cluster: Any, options: argparse.Namespace, is_done: Callable[[],
     elif event == "stutter":
         checkpoint_faults.pause_repeatedly(cluster, EVENT_NODE, is_done)
     elif event == "kill":
-        cluster.kill_nodes(EVENT_NODE)
+        cluster.kill_nodes(*failed_nodes)
     elif event == "hang":
-        cluster.pause_node(EVENT_NODE)
+        for node in failed_nodes:
+            cluster.pause_node(node)
     elif event == "drain":
         cluster.run_command("drain", EVENT_NODE)
     elif event == "rebalance":
@@ -188,6 +190,7 @@ def parse_options() -> argparse.Namespace:
     exclusive.add_argument("--event", choices=EVENTS, default="none")
     parser.add_argument("--outage-seconds", type=float, default=10,
                         help="until the network or the last restarted server returns")
+    parser.add_argument("--failed-servers", type=int, default=1, help="for kill and hang")
     parser.add_argument("--cut-machines", type=int, default=1,
                         help="the client machines from which the rack is unreachable")
     parser.add_argument("--at", type=float, default=0.5,
