@@ -68,6 +68,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [lost-data](lost-data.md) | A chunk that no source has is recorded as lost | The rest of the stripe is repaired, and reads give `EIO` |
 | [failure-stall](failure-stall.md) | Written files move after their last close | A drain adds nothing to a checkpoint |
 | [placement-rings](placement-rings.md) | Stripes computed from shared rings, four per server | A late hang adds 2.0 s in place of 6.1; a small file takes 0.8 kB, from 15 |
+| [erasure-coding-design](erasure-coding-design.md) | Each batch is split into k+m fragments; shards lie on shared groups; the first failure copies nothing | 1.25 bytes sent in place of 2 |
 | [ten-million-files](ten-million-files.md) | A quarter of etcd's quota; paced listings; batches in `fsck` | 10 million files in 8.4 GB; `fsck` is about ten times as fast |
 | [capacity-weights](capacity-weights.md) | Equal shares until they would strand space | `df` is true with one large server |
 | [degraded-servers](degraded-servers.md) | Clients' reports count only with other evidence | No false alarm, from 628; a slow disk costs 2 s in place of 15 |
