@@ -237,16 +237,9 @@ class Rebalancer::Balance {
                                                     uint64_t excess_bytes,
                                                     SharePredicate is_below_share) const {
     const double limit = get_utilization(source_id, 0) / kMinImprovement;
-    FullSetBuilder others(scheme);
-    for (const auto& [id, state, shard_index] : stripe.replicas) {
-      if (id != source_id) others.add_replica(shard_index, servers_.get_server(id).domain_index);
-    }
     for (const auto& [utilization, target_id] : targets_) {
       if (utilization >= limit) break;
-      if (others.is_domain_full(servers_.get_server(target_id).domain_index) ||
-          find_replica(stripe, target_id) != nullptr) {
-        continue;
-      }
+      if (!servers_.can_replace(scheme, stripe, source_id, target_id)) continue;
       // In the next plan, `excess_bytes` raises the target's load up to its reported usage.
       const Usage& usage = usages_[target_id - 1];
       const auto extra_bytes = static_cast<double>(

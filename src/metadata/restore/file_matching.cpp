@@ -45,22 +45,74 @@ bool has_committed_batches(const pb::InventoryEntry& entry, const StripeRecord& 
          found->batch_count() >= record.batch_count;
 }
 
-// Returns true if `stripe` has changed. Of two copies on one server, the better one counts.
-bool place_replicas(StripePlacement& stripe, const std::map<ServerId, pb::ReplicaState>& states) {
-  const auto is_reported = [&](const ReplicaPlacement& replica) {
-    const pb::ReplicaState* state = find_value(states, replica.server_id);
-    return state != nullptr && *state == replica.state;
+// Of two copies on one server, the better one counts.
+using ReplicasByServer = std::map<ServerId, ReplicaPlacement>;
+
+// Moves one replica of each shard index to the front. An index that no server has reported gets a
+// retired replica without data: on its previous server, or else on any. If the servers are too few
+// for that, the last of the further replicas give up theirs.
+void order_shards(const StripePlacement& previous, uint32_t shard_count, size_t server_count,
+                  StripePlacement& stripe) {
+  auto& replicas = stripe.replicas;
+  const auto is_unused = [&](ServerId id) {
+    return std::ranges::count(replicas, id, &ReplicaPlacement::server_id) == 0;
   };
-  if (stripe.replicas.size() == states.size() &&
+  std::vector<uint32_t> missing_indexes;
+  auto* next = replicas.begin();
+  for (uint32_t index = 0; index < shard_count; ++index) {
+    auto* found = std::ranges::find(next, replicas.end(), index, &ReplicaPlacement::shard_index);
+    if (found == replicas.end()) {
+      missing_indexes.push_back(index);
+    } else {
+      std::rotate(next++, found, found + 1);
+    }
+  }
+  replicas.resize(std::min(replicas.size(), server_count - missing_indexes.size()));
+  for (const uint32_t index : missing_indexes) {
+    ServerId id = index < previous.replicas.size() ? previous.replicas[index].server_id : 1;
+    while (!is_unused(id)) id = id % server_count + 1;
+    replicas.insert(replicas.begin() + index, {id, pb::REPLICA_RETIRED, index});
+  }
+}
+
+// Returns true if `stripe` has changed. There must be a server for each shard of `scheme`.
+bool place_replicas(StripePlacement& stripe, const ReplicasByServer& reported,
+                    RedundancyScheme scheme, size_t server_count) {
+  const auto is_reported = [&](const ReplicaPlacement& replica) {
+    const ReplicaPlacement* found = find_value(reported, replica.server_id);
+    return found != nullptr && *found == replica;
+  };
+  if (stripe.replicas.size() == reported.size() &&
       std::ranges::all_of(stripe.replicas, is_reported)) {
     return false;
   }
+  const StripePlacement previous = stripe;
   stripe.replicas.clear();
-  for (const auto& [server_id, state] : states) stripe.replicas.push_back({server_id, state});
+  for (const auto& [server_id, replica] : reported) stripe.replicas.push_back(replica);
   std::ranges::sort(stripe.replicas, {}, [](const ReplicaPlacement& replica) {
     return std::pair(replica.state, replica.server_id);
   });
-  return true;
+  if (scheme.is_erasure_coded()) {
+    order_shards(previous, scheme.get_replica_count(), server_count, stripe);
+  }
+  return stripe != previous;
+}
+
+// Returns the scheme of a file that the backup lacks, unless too few servers are known for it.
+std::optional<RedundancyScheme> find_erasure_coding(std::span<const ReportedReplica> replicas,
+                                                    size_t server_count) {
+  for (const auto& [server_id, entry] : replicas) {
+    const Result<RedundancyScheme> scheme = decode_scheme(entry.scheme());
+    if (scheme && scheme->is_erasure_coded() && scheme->get_replica_count() <= server_count) {
+      return *scheme;
+    }
+  }
+  return std::nullopt;
+}
+
+bool fits_scheme(const pb::InventoryEntry& entry, RedundancyScheme scheme) {
+  if (!scheme.is_erasure_coded()) return entry.shard_index() == 0 && !entry.has_scheme();
+  return entry.shard_index() < scheme.get_replica_count();
 }
 
 // The file may have bytes that were written under any later owner, mode or ACL, and at any later
@@ -175,6 +227,12 @@ void FileMatcher::compare_stripe(const File& file, uint32_t index,
     adopted.set_version(version);
     adopted.set_restore_number(restore_number);
   };
+  const RedundancyScheme scheme = file.placement.scheme;
+  std::erase_if(replicas, [&](const ReportedReplica* replica) {
+    if (fits_scheme(replica->entry, scheme)) return false;
+    comparison.diverged_replicas.push_back(replica);
+    return true;
+  });
   if (replicas.empty()) {
     if (get_stripe_content(file, index) != StripeContent::kCommitted) return;
     comparison.lacks_data = true;
@@ -215,20 +273,26 @@ void FileMatcher::compare_stripe(const File& file, uint32_t index,
   comparison.last_truncate = std::max(comparison.last_truncate,
                                       {best->entry.truncate_epoch(), best->entry.truncate_size()});
 
-  std::map<ServerId, pb::ReplicaState> states;
+  ReplicasByServer reported;
+  std::vector<ReplicaPlacement> matching_replicas;
   for (const ReportedReplica* replica : replicas) {
     const pb::InventoryEntry& entry = replica->entry;
+    const auto add_replica = [&](pb::ReplicaState state) {
+      const ReplicaPlacement placed{replica->server_id, state, entry.shard_index()};
+      if (reported.try_emplace(placed.server_id, placed).second && is_matching(file, entry)) {
+        matching_replicas.push_back(placed);
+      }
+    };
     if (keeps_version ? is_matching(file, entry) && entry.version() <= stripe.version
                       : get_replica_rank(replica) == get_replica_rank(best)) {
       // A later backup may commit the batches of the best replica, so a repair must copy that one.
       const bool lacks_batches =
           entry.version() == best->entry.version() &&
           count_uncommitted_batches(entry) < count_uncommitted_batches(best->entry);
-      states.try_emplace(replica->server_id,
-                         lacks_batches ? pb::REPLICA_RETIRED : pb::REPLICA_IN_SYNC);
+      add_replica(lacks_batches ? pb::REPLICA_RETIRED : pb::REPLICA_IN_SYNC);
     } else if (entry.version() == 0 ||
                get_history_number(entry) == get_history_number(best->entry)) {
-      states.try_emplace(replica->server_id, pb::REPLICA_RETIRED);
+      add_replica(pb::REPLICA_RETIRED);
     } else {
       comparison.diverged_replicas.push_back(replica);
     }
@@ -238,7 +302,12 @@ void FileMatcher::compare_stripe(const File& file, uint32_t index,
       comparison.adoption.set_has_later_writer(true);
     }
   }
-  if (StripePlacement placed = file.placement.stripes[index]; place_replicas(placed, states)) {
+  // The shards stay, since a server that has the others may still return.
+  comparison.lacks_data |=
+      is_stripe_matching && get_stripe_content(file, index) == StripeContent::kCommitted &&
+      !has_enough_sources(scheme, matching_replicas, &ReplicaPlacement::server_id);
+  if (StripePlacement placed = file.placement.stripes[index];
+      place_replicas(placed, reported, scheme, term_.state.servers.size())) {
     comparison.placement.stripes.set_stripe(index, std::move(placed));
     comparison.has_new_placement = true;
   }
@@ -271,16 +340,21 @@ std::optional<Striping> FileMatcher::find_striping(
 File FileMatcher::make_unknown_file(Striping striping,
                                     std::span<const ReportedReplica> replicas) const {
   const pb::InventoryEntry& first = replicas.front().entry;
-  std::map<ServerId, pb::ReplicaState> states;
+  const size_t server_count = term_.state.servers.size();
+  const RedundancyScheme scheme =
+      find_erasure_coding(replicas, server_count)
+          .value_or(RedundancyScheme::create_mirrored(term_.options.mirror_count));
+  ReplicasByServer reported;
   uint64_t truncate_epoch = 0;
   for (const auto& [server_id, entry] : replicas) {
     truncate_epoch = std::max(truncate_epoch, entry.truncate_epoch());
-    if (entry.stripe() == first.stripe() && states.size() < term_.options.mirror_count) {
-      states[server_id] = pb::REPLICA_IN_SYNC;
+    if (entry.stripe() == first.stripe() && reported.size() < scheme.get_replica_count()) {
+      const uint32_t shard_index = fits_scheme(entry, scheme) ? entry.shard_index() : 0;
+      reported[server_id] = {server_id, pb::REPLICA_IN_SYNC, shard_index};
     }
   }
   StripePlacement stripe{.changed_epoch = 1};
-  place_replicas(stripe, states);
+  place_replicas(stripe, reported, scheme, server_count);
   // A surviving mount may know the file, with the epoch and the change count of any earlier
   // history.
   const uint64_t restore_number = term_.state.settings.restore().number();
@@ -289,7 +363,7 @@ File FileMatcher::make_unknown_file(Striping striping,
           .change_count = restore_number * kRestoreIdGap,
           .placement = {.epoch = std::max(epoch, truncate_epoch) + 1,
                         .stripe_unit = striping.stripe_unit,
-                        .scheme = RedundancyScheme::create_mirrored(term_.options.mirror_count),
+                        .scheme = scheme,
                         .stripes = StripeMap(std::vector(striping.stripe_count, stripe))},
           .stripes = SparseArray<Stripe>(striping.stripe_count)};
 }

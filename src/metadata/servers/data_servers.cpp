@@ -188,6 +188,19 @@ uint32_t DataServers::count_available_replicas(const File& file,
       [this](ServerId id) { return get_server(id).is_up(); });
 }
 
+bool DataServers::can_replace(RedundancyScheme scheme, const StripePlacement& stripe,
+                              ServerId source_id, ServerId target_id) const {
+  FullSetBuilder others(scheme);
+  for (const ReplicaPlacement& replica : stripe.replicas) {
+    if (!replica.is_writable()) continue;
+    if (replica.server_id == target_id) return false;
+    if (replica.server_id == source_id) continue;
+    others.add_replica(replica.shard_index, get_server(replica.server_id).domain_index);
+  }
+  return !term_.state.get_server(target_id).is_draining() &&
+         !others.is_domain_full(get_server(target_id).domain_index);
+}
+
 Status DataServers::check_scheme(RedundancyScheme scheme) const {
   if (scheme.is_erasure_coded() && !term_.options.allows_erasure_coding) {
     return make_error(ErrorCode::kNotSupported,

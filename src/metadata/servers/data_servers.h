@@ -49,6 +49,9 @@ class DataServers {
   // Returns how many failure domains have a replica of `stripe` that is in sync and up.
   [[nodiscard]] uint32_t count_available_replicas(const File& file,
                                                   const StripePlacement& stripe) const;
+  // True if the failure domains and the drains let `target_id` take the replica on `source_id`.
+  [[nodiscard]] bool can_replace(RedundancyScheme scheme, const StripePlacement& stripe,
+                                 ServerId source_id, ServerId target_id) const;
   // Fails with kNoSpace if the servers that are not draining cannot hold a full set of `scheme`,
   // and with kNotSupported if erasure coding is not enabled.
   [[nodiscard]] Status check_scheme(RedundancyScheme scheme) const;

@@ -166,13 +166,15 @@ double compute_final_replica_bytes(std::vector<Member> members, uint32_t set_siz
 }
 
 // Returns the size of a file whose `stripe_count` stripes have `space_bytes` together.
-uint64_t subtract_overhead(double space_bytes, double stripe_count, uint64_t stripe_unit,
-                           bool has_reserve) {
-  double replica_bytes = space_bytes / stripe_count / (1 + 1 / kDataBytesPerOverheadByte);
+uint64_t subtract_overhead(double space_bytes, Striping striping, bool has_reserve) {
+  const double stripe_count = striping.stripe_count;
+  // Each shard has the framing of the whole batch.
+  double replica_bytes =
+      space_bytes / stripe_count / (1 + striping.data_shard_count / kDataBytesPerOverheadByte);
   // A disk that holds only the reserve needs the margin for all of its bytes.
   if (has_reserve) replica_bytes /= 1 + 1.0 / kReplacementBytesPerMarginByte;
   // The first stripe is ahead of the others by up to one stripe unit.
-  const double remainder_bytes = std::fmod(replica_bytes, stripe_unit);
+  const double remainder_bytes = std::fmod(replica_bytes, striping.stripe_unit);
   return static_cast<uint64_t>((replica_bytes - remainder_bytes) * stripe_count + remainder_bytes);
 }
 
@@ -194,7 +196,7 @@ uint64_t compute_file_bytes(const SpaceLedger& ledger, const DataServers& server
       compute_final_replica_bytes(std::move(members), set_size, may_move && !has_one_stripe);
   return subtract_overhead(std::min<double>(replica_bytes * striping.stripe_count, usable_bytes) *
                                scheme.data_shard_count,
-                           striping.stripe_count, striping.stripe_unit, has_reserve);
+                           striping, has_reserve);
 }
 
 std::optional<uint64_t> find_file_limit(const pb::SpaceReport& report, FileId file_id) {
@@ -267,7 +269,8 @@ CapacityModel::ClusterSpace CapacityModel::compute_cluster_space(
                        .replica_count = static_cast<double>(candidate.replica_count)});
     replica_count += candidate.replica_count;
   }
-  const Striping file_striping{effective.stripe_unit(), replica_count / set_size};
+  const Striping file_striping{effective.stripe_unit(), replica_count / set_size,
+                               scheme.data_shard_count};
   space.available_bytes =
       std::min(space.free_bytes, compute_file_bytes(ledger_, servers_, std::move(members), scheme,
                                                     file_striping, /*may_move=*/true));

@@ -455,18 +455,12 @@ std::optional<ServerId> SpaceService::find_move_target(const File& file, ServerI
   std::optional<ServerId> absent_target_id;
   for (const uint32_t stripe : file.placement.stripes.find_stripes(server_id)) {
     const StripePlacement placement = file.placement.stripes[stripe];
-    const auto& replicas = placement.replicas;
     const ReplicaPlacement* source = find_replica(placement, server_id);
     if (!source->is_writable()) continue;
     const uint64_t min_bytes = ledger_.get_replica_bytes(file.id, stripe) + required_bytes;
     for (const RegisteredServer& target : servers_.get_servers()) {
-      const auto excludes_target = [&](const ReplicaPlacement& replica) {
-        return replica.is_writable() && &replica != source &&
-               servers_.get_server(replica.server_id).domain_index == target.domain_index;
-      };
-      if (target.id == server_id || ledger_.get_max_move_bytes(target.id) < min_bytes ||
-          term_.state.get_server(target.id).is_draining() ||
-          std::ranges::any_of(replicas, excludes_target)) {
+      if (ledger_.get_max_move_bytes(target.id) < min_bytes ||
+          !servers_.can_replace(file.placement.scheme, placement, server_id, target.id)) {
         continue;
       }
       if (target.is_up()) return target.id;

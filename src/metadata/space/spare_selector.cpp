@@ -18,22 +18,15 @@ constexpr size_t kMaxVisitsPerReview = 32'768;
 
 }  // namespace
 
-bool SpareSelector::can_replace(const StripePlacement& stripe, ServerId mirror_id,
+bool SpareSelector::can_replace(const SpaceLedger::FileSpace& space, ServerId mirror_id,
                                 ServerId server_id) const {
-  const RegisteredServer& server = servers_.get_server(server_id);
-  const auto excludes_server = [&](const ReplicaPlacement& replica) {
-    if (!replica.is_writable()) return false;
-    if (replica.server_id == mirror_id) return server_id == mirror_id;
-    return servers_.get_server(replica.server_id).domain_index == server.domain_index;
-  };
-  return !term_.state.get_server(server_id).is_draining() &&
-         std::ranges::none_of(stripe.replicas, excludes_server);
+  return servers_.can_replace(space.placement.scheme, space.placement.stripes[0], mirror_id,
+                              server_id);
 }
 
 bool SpareSelector::is_candidate(const SpaceLedger::FileSpace& space, ServerId mirror_id,
                                  ServerId server_id, Demand demand) const {
-  return servers_.get_server(server_id).is_up() &&
-         can_replace(space.placement.stripes[0], mirror_id, server_id) &&
+  return servers_.get_server(server_id).is_up() && can_replace(space, mirror_id, server_id) &&
          (ledger_.get_server(server_id).free_bytes >= demand.min_free_bytes ||
           get_room(server_id, space) >= demand.byte_count);
 }
@@ -90,11 +83,10 @@ std::optional<ServerId> SpareSelector::find_absent_spare(const File& file, Serve
                                                          ServerId full_server_id,
                                                          Demand demand) const {
   const SpaceLedger::FileSpace& space = *ledger_.find_file(file.id);
-  const StripePlacement stripe = space.placement.stripes[0];
   std::optional<ServerId> spare_id = full_server_id;
   for (const RegisteredServer& server : servers_.get_servers()) {
     const bool has_report = ledger_.get_server(server.id).has_report;
-    if ((server.is_up() && has_report) || !can_replace(stripe, mirror_id, server.id)) continue;
+    if ((server.is_up() && has_report) || !can_replace(space, mirror_id, server.id)) continue;
     // In a new term, a write waits until the server has reported its space or is down.
     if (has_report ? get_room(server.id, space) >= demand.byte_count
                    : server.health != Health::kDown) {
@@ -114,11 +106,10 @@ void SpareSelector::select_spares(const File& file, uint64_t added_bytes) {
     demand.min_free_bytes = std::min(
         demand.min_free_bytes, ledger_.get_server(mirror_id).free_bytes / kMirrorBytesPerSpareByte);
   }
-  const StripePlacement stripe = space.placement.stripes[0];
   std::vector<ServerId> spare_ids;
   for (const SpaceLedger::ReplicaCount mirror : space.replica_counts) {
     const auto is_replacement = [&](ServerId spare_id) {
-      return can_replace(stripe, mirror.server_id, spare_id);
+      return can_replace(space, mirror.server_id, spare_id);
     };
     if (std::ranges::any_of(spare_ids, is_replacement)) continue;
     std::optional<ServerId> spare_id = find_spare(space, mirror.server_id, demand);

@@ -27,7 +27,7 @@ class SpareSelector {
     uint64_t min_free_bytes = 0;
   };
 
-  [[nodiscard]] bool can_replace(const StripePlacement& stripe, ServerId mirror_id,
+  [[nodiscard]] bool can_replace(const SpaceLedger::FileSpace& space, ServerId mirror_id,
                                  ServerId server_id) const;
   // True if the server is up, can replace the mirror, and has room or demand.min_free_bytes.
   [[nodiscard]] bool is_candidate(const SpaceLedger::FileSpace& space, ServerId mirror_id,

@@ -2,6 +2,7 @@
 #include "journal/backup.h"
 #include "metadata/restore/backup.h"
 #include "protocol/restore.pb.h"
+#include "protocol/striping_options.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace leasefs::simulation {
@@ -13,6 +14,7 @@ struct RestoreFault {
   size_t server_count = 0;
   std::string fault_point;
   bool crashes_data_servers = false;  // Else the metadata server.
+  std::optional<RedundancyScheme> erasure_coding;
 };
 
 class RestoreTest : public testing::TestWithParam<RestoreFault> {
@@ -33,8 +35,10 @@ class RestoreTest : public testing::TestWithParam<RestoreFault> {
     for (int index = 0; index < kFileCountPerKind; ++index) {
       const std::string path = fmt::format("/{}{}", prefix, index);
       const std::string bytes = random_.draw_bytes(1 + index * index * 1000);
-      const auto file =
-          simulator_.run_task(client_->get_session()->open(make_open_request(path, true))).value();
+      pb::Open::Request request = make_open_request(path, true);
+      if (const auto scheme = GetParam().erasure_coding)
+        set_scheme(*request.mutable_striping(), *scheme);
+      const auto file = simulator_.run_task(client_->get_session()->open(request)).value();
       const std::array pieces{client::WritePiece{contents_[path].size(), bytes}};
       ASSERT_THAT(simulator_.run_task(file->write(pieces)), is_ok());
       ASSERT_THAT(simulator_.run_task(file->close()), is_ok());
@@ -59,7 +63,7 @@ class RestoreTest : public testing::TestWithParam<RestoreFault> {
   }
 
   // The simulated store cannot be erased, so the restored state becomes its next snapshot.
-  void restore_backup(const journal::Backup& backup, uint32_t number) {
+  void restore_backup(const journal::Backup& backup, uint32_t number, bool expects_health = true) {
     simulator_.run_for(5s);  // The replicas save their records.
     client_->crash_process();
     for (Machine* machine : cluster_.list_servers()) machine->crash_process(CrashKind::kPowerLoss);
@@ -75,7 +79,9 @@ class RestoreTest : public testing::TestWithParam<RestoreFault> {
     ASSERT_THAT(simulator_.run_task(store_.save_snapshot(snapshot)), is_ok());
     start_servers();
     finish_restore();
-    ASSERT_THAT(cluster_.wait_until_healthy(120s), is_ok());
+    if (expects_health) {
+      ASSERT_THAT(cluster_.wait_until_healthy(120s), is_ok());
+    }
     connect_client();
   }
 
@@ -121,7 +127,10 @@ class RestoreTest : public testing::TestWithParam<RestoreFault> {
   }
 
   Simulator simulator_{1};
-  Cluster cluster_{simulator_, {.data_server_count = GetParam().server_count, .disk_count = 2}};
+  Cluster cluster_{simulator_,
+                   {.data_server_count = GetParam().server_count,
+                    .disk_count = 2,
+                    .erasure_coding = GetParam().erasure_coding}};
   Node& node_ = simulator_.add_node("restore");
   journal::Store& store_ = cluster_.get_store().attach_node(node_);
   rpc::MetadataLink link_{node_,
@@ -168,6 +177,28 @@ TEST_P(RestoreTest, LaterBackupBringsBackWhatAnOlderOneHasSetAside) {
   EXPECT_THAT(cluster_.get_report().get_violations(), testing::IsEmpty());
 }
 
+using ShardRestoreTest = RestoreTest;
+
+TEST_P(ShardRestoreTest, FilesSurviveTwoEmptyDisksAndAreMarkedAfterThree) {
+  append_to_files("file");
+  const auto restore_without_disks = [&](size_t count, uint32_t number) {
+    const journal::Backup backup = take_backup();
+    simulator_.run_for(5s);
+    for (Machine* machine : cluster_.list_servers()) machine->crash_process();
+    for (size_t index = 0; index < count; ++index)
+      cluster_.get_data_machines()[index]->wipe_disks();
+    restore_backup(backup, number, /*expects_health=*/count <= 2);
+  };
+  ASSERT_NO_FATAL_FAILURE(restore_without_disks(2, 1));
+  EXPECT_EQ(list_lost_files().entries_size(), 0);
+  for (const auto& [path, content] : contents_)
+    EXPECT_TRUE(read_whole_file(path) == content) << path;
+  ASSERT_NO_FATAL_FAILURE(restore_without_disks(3, 2));
+  EXPECT_EQ(list_lost_files().entries_size(), kFileCountPerKind);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, ShardRestoreTest,
+                         testing::Values(RestoreFault{6, "restore_joined", false, {{4, 2}}}));
 INSTANTIATE_TEST_SUITE_P(Faults, RestoreTest,
                          testing::Values(RestoreFault{5, "restore_window_decided", false},
                                          RestoreFault{5, "restore_window_decided", true},
@@ -175,6 +206,8 @@ INSTANTIATE_TEST_SUITE_P(Faults, RestoreTest,
                                          RestoreFault{5, "restore_names_removed", true},
                                          RestoreFault{5, "restore_joined", false},
                                          RestoreFault{5, "restore_joined", true},
+                                         RestoreFault{8, "restore_window_decided", true, {{4, 2}}},
+                                         RestoreFault{12, "restore_joined", false, {{8, 2}}},
                                          RestoreFault{200, "restore_window_decided", false}),
                          [](const testing::TestParamInfo<RestoreFault>& info) {
                            return fmt::format("{}_{}_of_{}", info.param.fault_point,
