@@ -1,7 +1,11 @@
 #include "protocol/packed_counts.h"
 
 #include <bit>
+#include <climits>
 #include <cstring>
+#include <utility>
+
+#include "common/units.h"
 
 namespace leasefs {
 namespace {

@@ -91,6 +91,7 @@ TEST_F(WideCommitTest, EachStripeGetsItsRecordsAcrossTrimsSnapshotsAndFailovers)
 TEST_F(WideCommitTest, BurstSendsLessThanTwoBytesPerRecordAndReplica) {
   constexpr size_t kCommitCount = 500;
   std::vector<IndexedCount> batch_counts;
+  batch_counts.reserve(kStripeCount);
   for (uint32_t stripe = 0; stripe < kStripeCount; ++stripe) {
     batch_counts.push_back({stripe, 1 + stripe % 4});
   }

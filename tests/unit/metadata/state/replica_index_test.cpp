@@ -204,6 +204,20 @@ class ReplicaIndexTest : public testing::Test {
   uint64_t next_id_ = kClientId;
 };
 
+TEST_F(ReplicaIndexTest, EqualsAScanAfterManyRecordsWithoutAQuery) {
+  const auto is_up = [](ServerId /*id*/) { return true; };
+  for (int step = 1; step <= 5000; ++step) {
+    if (state_.files.size() < (step < 2500 ? 5 : 200)) {
+      add_creation();
+    } else {
+      add_change(random_.draw_element(state_.files).second);
+    }
+    record_.set_format_version(kFormatVersion);
+    ASSERT_TRUE(apply_record(state_, std::exchange(record_, {})));
+    if (step % 500 == 0) ASSERT_TRUE(read_index(state_, is_up) == scan_state(state_, is_up));
+  }
+}
+
 TEST_F(ReplicaIndexTest, EqualsAScanAfterEachRecordAndAfterASnapshot) {
   for (int step = 0; step < 5000; ++step) {
     if (state_.files.size() < 20) {
