@@ -12,6 +12,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [write-ordering](write-ordering.md) | Stamp each write from a bounded clock, and wait out the uncertainty | Overwrites are ordered with no message; an interval of 40 to 100 us on loopback, from 300 |
 | [stamp-leases](stamp-leases.md) | A client leases the pattern that it predicts, and its writes there skip the wait | Behind 2 ms, a grid at 440 to 526 MiB/s, from 27; a random write beside such a writer takes 6.3 ms, from 2.3 |
 | [staging-buffers](staging-buffers.md) | Callers fill rings under an authorization, which the logic revokes before it looks | Write calls take no lock |
+| [interception](interception.md) | A preloaded C library fills staging buffers, and asks the kernel what each descriptor is | Small writes need no FUSE request |
 | [cluster-time](cluster-time.md) | One clock per term, above a journaled ceiling | One mechanism for a cold start and a failover |
 | [epoch-fences](epoch-fences.md) | A fence is a new epoch, raised only on a conflict | No fence in a checkpoint, in place of 3.2 million |
 | [journaled-layouts](journaled-layouts.md) | Every layout is journaled | Reclaim is one CONNECT, and no loss is invisible; costs an append per open |
@@ -526,6 +527,7 @@ Fixed; an entry names any part that remains:
 | [send-window](send-window.md), [write-reservations](write-reservations.md) | Their limits on the bytes in flight; CUBIC and RESERVE remain | [flow-control](flow-control.md) |
 | [receive-window](receive-window.md) | The rejection of a receive window; one with a longer target delay is in use | [flow-control](flow-control.md) |
 | [preload-delegations](preload-delegations.md) | All of it; the library is removed | [write-ring](write-ring.md) |
+| [write-ring](write-ring.md) | The rejection of a preload library | [interception](interception.md) |
 | [failure-stall](failure-stall.md) | The spare servers, and one stripe per server | [placement-rings](placement-rings.md) |
 | [metadata-size](metadata-size.md), [replica-index](replica-index.md) | The limit of 1 GiB, and the index of empty stripes | [placement-rings](placement-rings.md) |
 | [metadata-restore](metadata-restore.md), and the bug entries on restores | The merge of replicas while clients run, with its marks and permission records; the restore number remains | [restore-decides-once](restore-decides-once.md) |

@@ -26,7 +26,7 @@ which ends the description's regions. Its table of regions has `MADV_WIPEONFORK`
 Process death needs no mechanism, because it closes the descriptors.
 
 **The kernel's cached size lacks staged extensions.** `stat`, `open` and `SEEK_END` already update it for other machines' writes. But a program that writes and then maps the file would get `SIGBUS`,
-and its `copy_file_range` would copy nothing. The mount sees neither. So the library announces those calls, and a region may extend the file only while each opener on the machine has the library.
+and its `copy_file_range` would copy nothing. The mount sees neither. So the library announces the calls that use that size, and a region may extend the file only while each opener on the machine has the library.
 
 | Rejected | Why |
 | --- | --- |
@@ -40,5 +40,8 @@ and its `copy_file_range` would copy nothing. The mount sees neither. So the lib
 | A datagram to the caller's socket | A process in the mount's network namespace could bind the name of a caller in another. A connection shows the peer's user |
 | Punching the pages out of an ended region | A process can hold the memfd's inode lock without end |
 | An exaggerated cached size, so that faults and copies reach the mount | Appends and the last page of a mapping depend on the exact one |
+
+The first version forgot `FIONREAD`, `SEEK_END` locks and `statx`; the existing scenarios of sizes found that. It also ended extensions for good after each of these calls, and not only after `mmap`,
+so a program that rewrote one file with `O_TRUNC` lost them from the second time on.
 
 `write` takes its range with one `lseek(SEEK_CUR)`, which is atomic against other writers of the offset, after its record has got space. Only the opener's process stages such calls, so `(a; b) > log` never does.

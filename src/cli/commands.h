@@ -35,6 +35,8 @@ void add_lost_found_commands(CLI::App& app);
 void add_key_commands(CLI::App& app);
 void add_bench_commands(CLI::App& app);
 void add_mount_command(CLI::App& app);
+inline constexpr const char* kRunCommandName = "run";
+void add_run_command(CLI::App& app);
 // Makes `app` the program `mount.leasefs`.
 void configure_mount_helper(CLI::App& app);
 

@@ -74,6 +74,7 @@ void add_subcommands(CLI::App& app) {
   leasefs::cli::add_key_commands(app);
   leasefs::cli::add_bench_commands(app);
   leasefs::cli::add_mount_command(app);
+  leasefs::cli::add_run_command(app);
   leasefs::cli::add_keygen_command(app);
   leasefs::cli::add_etcd_commands(app);
   leasefs::cli::add_metadata_server_command(app);
@@ -86,9 +87,12 @@ void add_subcommands(CLI::App& app) {
 }  // namespace
 
 int main(int argc, char** argv) {
-  reserve_standard_descriptors();
-  raise_open_file_limit();
-  std::signal(SIGPIPE, SIG_IGN);
+  // The program that `leasefs run` executes would inherit these.
+  if (argc < 2 || std::string_view(argv[1]) != leasefs::cli::kRunCommandName) {
+    reserve_standard_descriptors();
+    raise_open_file_limit();
+    std::signal(SIGPIPE, SIG_IGN);
+  }
   configure_logging();
 
   const bool is_mount_helper = std::string_view(program_invocation_short_name) == "mount.leasefs";

@@ -26,9 +26,12 @@ enum leasefs_intercept_operation {
   LEASEFS_INTERCEPT_AUTHORIZE,
   // For leasefs_staging_call::requests_drain. Does not wait.
   LEASEFS_INTERCEPT_DRAIN,
-  // Precedes a system call that uses the kernel's cached size of the file. Makes that size include
-  // the staged writes, and keeps regions from extending the file until its last close.
+  // Precedes a system call that uses the kernel's cached size of the file, and makes that size
+  // include the staged writes.
   LEASEFS_INTERCEPT_UPDATE_SIZE,
+  // The same for mmap(). Page faults use that size later, so no region extends the file until its
+  // last close.
+  LEASEFS_INTERCEPT_PREPARE_MAPPING,
 };
 
 // Errors: ENOENT if the region has ended, EAGAIN if the write needs its system call, ENOTTY from

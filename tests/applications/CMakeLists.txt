@@ -13,3 +13,7 @@ if(mpi_FOUND)
   add_library(mpi_fault_injector MODULE mpi_fault_injector.c)
   target_link_libraries(mpi_fault_injector PRIVATE PkgConfig::mpi)
 endif()
+
+add_executable(interrupted_writer interrupted_writer.c)
+target_compile_options(interrupted_writer PRIVATE -fno-sanitize=all)
+target_link_options(interrupted_writer PRIVATE -fno-sanitize=all)

@@ -14,6 +14,7 @@ from history.clock import LocalClock
 from history.events import HistoryLog, load_operations
 from support.build import REPOSITORY
 from support.cluster import parse_json_output
+from support.interception import add_interception
 from support.kernel import HAS_SHARED_MAPPINGS
 from support.processes import CORE_COUNT, wait_until
 
@@ -70,6 +71,8 @@ class Recording:
         mount = None if interface == "library" else mount or self.cluster.mount(name=name)
         if mount:
             command += ["--mount", mount.path]
+            if len(self.clients) % 2 == 1:  # Each history thus has both ways of writing.
+                environment = add_interception(environment)
         self._process_starters[name] = functools.partial(
             self.cluster.start_process, command, name, env=environment)
         self.clients[name] = self._process_starters[name](), mount

@@ -33,8 +33,8 @@ struct RegionTable {
   std::atomic<bool> may_have_regions = false;
   // Set once the kernel's cached size may lack a staged write.
   std::atomic<bool> may_have_outdated_size = false;
-  // Set once a caller has relied on that size. No region extends the file afterwards.
-  std::atomic<bool> is_cached_size_used = false;
+  // Set by the first mmap() through the library. No region extends the file afterwards.
+  std::atomic<bool> may_be_mapped = false;
 };
 
 }  // namespace leasefs::fuse

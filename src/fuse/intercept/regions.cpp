@@ -52,7 +52,7 @@ bool has_intercepted_opener(FuseHandle& handle) {
 // Runs on the runtime. The kernel places each append at its cached size.
 void permit_extension(FileSystem& file_system, Region& region) {
   RegionTable& table = region.handle->inode->region_table;
-  if (region.may_extend || table.is_cached_size_used) return;
+  if (region.may_extend || table.may_be_mapped) return;
   region.may_extend = std::ranges::all_of(
       file_system.open_files.list_handles(region.handle->file_id),
       [](const auto& other) { return other->is_intercepted && !other->is_append; });
@@ -60,7 +60,7 @@ void permit_extension(FileSystem& file_system, Region& region) {
 }
 
 void inspect_openers(FileSystem& file_system, const FuseHandle& handle) {
-  if (handle.inode->region_table.is_cached_size_used) return;
+  if (handle.inode->region_table.may_be_mapped) return;
   for (const auto& other : file_system.open_files.list_handles(handle.file_id)) {
     if (!has_intercepted_opener(*other)) return;
   }
@@ -74,7 +74,7 @@ Status update_outdated_size(const Request& request, const FuseHandle& handle) {
 
 Status stop_extensions(const Request& request, FuseHandle& handle) {
   RegionTable& table = handle.inode->region_table;
-  table.is_cached_size_used = true;
+  table.may_be_mapped = true;
   end_regions(request.get_file_system(), table,
               [](const Region& region) { return region.may_extend; });
   RETURN_IF_ERROR(update_outdated_size(request, handle));
@@ -209,6 +209,8 @@ Status run_operation(const Request& request, FuseHandle& handle, InterceptReques
           });
       return {};
     case LEASEFS_INTERCEPT_UPDATE_SIZE:
+      return update_outdated_size(request, handle);
+    case LEASEFS_INTERCEPT_PREPARE_MAPPING:
       return stop_extensions(request, handle);
     default:
       return make_error(ErrorCode::kInvalidArgument, "unknown operation {}", message.operation);

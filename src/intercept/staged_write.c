@@ -1,0 +1,268 @@
+#include "intercept/staged_write.h"
+
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <pthread.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "intercept/descriptor_history.h"
+#include "intercept/readable_memory.h"
+#include "intercept/regions.h"
+
+enum {
+  // A revocation can follow each authorization, so a call finally uses its system call.
+  kMaxAuthorizationCount = 3,
+  kTimerSlackNs = 50000,  // The default, by which the kernel prolongs a sleep.
+};
+
+enum Outcome {
+  kStaged,
+  kNeedsSystemCall,
+  kInterrupted,
+  kRegionEnded,
+};
+
+// The progress of one call.
+struct WriteState {
+  const struct WriteCall* call;
+  struct OpenFile file;
+  uint64_t offset;
+  uint64_t length;
+  uint64_t size_limit;  // RLIMIT_FSIZE.
+  // The range then belongs to this call, whichever way it is written.
+  bool has_advanced_file_offset;
+  struct leasefs_staging_call record;
+};
+
+// Returns 0 unless the call is short enough.
+static uint64_t compute_length(const struct WriteCall* call) {
+  struct PageRange verified = {0, 0};
+  if (call->buffer_count <= 0 || call->buffer_count > IOV_MAX ||
+      (call->is_vectored &&
+       !is_readable(call->buffers, call->buffer_count * sizeof(struct iovec), &verified))) {
+    return 0;
+  }
+  uint64_t length = 0;
+  for (int index = 0; index < call->buffer_count; ++index) {
+    if (call->buffers[index].iov_len > LEASEFS_INTERCEPT_MAX_LENGTH - length) return 0;
+    length += call->buffers[index].iov_len;
+  }
+  return length;
+}
+
+static bool are_buffers_readable(const struct WriteCall* call) {
+  struct PageRange verified = {0, 0};
+  for (int index = 0; index < call->buffer_count; ++index) {
+    const struct iovec buffer = call->buffers[index];
+    if (!is_readable(buffer.iov_base, buffer.iov_len, &verified)) return false;
+  }
+  return true;
+}
+
+static void copy_buffers(const struct WriteState* state) {
+  uint64_t copied_size = 0;
+  for (int index = 0; index < state->call->buffer_count; ++index) {
+    const struct iovec buffer = state->call->buffers[index];
+    const uint64_t rest = state->length - copied_size;
+    const uint64_t size = buffer.iov_len < rest ? buffer.iov_len : rest;
+    if (size > 0) memcpy(state->record.payload + copied_size, buffer.iov_base, size);
+    copied_size += size;
+  }
+}
+
+// Returns the new offset, or -1.
+static off_t move_file_offset(int descriptor, off_t distance) {
+  return syscall(SYS_lseek, descriptor, distance, SEEK_CUR);
+}
+
+static int read_status_flags(int descriptor) {
+  return (int)syscall(SYS_fcntl, descriptor, F_GETFL);
+}
+
+// Another process can change the flags and the limit, so no call relies on an earlier one. Sets
+// `offset` and `size_limit`.
+static bool is_plain_write(struct WriteState* state) {
+  const struct WriteCall* call = state->call;
+  const int flags = read_status_flags(call->descriptor);
+  if (flags < 0 || (flags & O_ACCMODE) == O_RDONLY ||
+      (flags & (O_APPEND | O_DIRECT | O_SYNC)) != 0) {
+    return false;
+  }
+  const off_t offset =
+      call->uses_file_offset ? move_file_offset(call->descriptor, 0) : call->offset;
+  state->offset = (uint64_t)offset;
+  struct rlimit limit;
+  if (offset < 0 || syscall(SYS_getrlimit, RLIMIT_FSIZE, &limit) != 0) return false;
+  state->size_limit = limit.rlim_cur;
+  return state->offset + state->length <= state->size_limit && are_buffers_readable(call);
+}
+
+static bool is_extending(const struct WriteState* state) {
+  return state->offset + state->length > state->file.cached_size;
+}
+
+static struct leasefs_intercept_request make_request(const struct WriteState* state) {
+  return (struct leasefs_intercept_request){
+      .offset = state->offset, .length = state->length, .is_extending = is_extending(state)};
+}
+
+// Takes the call's range from the file offset in one step, as write() does. That is not the range
+// of the record if another call has moved the offset meanwhile.
+static bool advance_file_offset(struct WriteState* state) {
+  const off_t end = move_file_offset(state->file.descriptor, (off_t)state->length);
+  if (end < 0) return false;
+  state->has_advanced_file_offset = true;
+  state->offset = (uint64_t)end - state->length;
+  return true;
+}
+
+static bool prepare_record(struct Region* region, struct WriteState* state) {
+  char* ring = (char*)region->header + LEASEFS_STAGING_HEADER_SIZE;
+  return state->offset + state->length <= state->size_limit &&
+         (region->may_extend || !is_extending(state)) &&
+         leasefs_prepare_record(region->header, ring, region->credits, state->offset, NULL,
+                                state->length, read_clock(), &state->record);
+}
+
+static bool stage_record(struct Region* region, struct WriteState* state) {
+  if (!prepare_record(region, state)) return false;
+  if (state->call->uses_file_offset && !state->has_advanced_file_offset) {
+    const uint64_t prepared_offset = state->offset;
+    if (!advance_file_offset(state) ||
+        (state->offset != prepared_offset && !prepare_record(region, state))) {
+      return false;
+    }
+  }
+  copy_buffers(state);
+  if (!leasefs_publish_record(region->header, &state->record)) return false;
+  if (is_extending(state)) record_staged_extension(&state->file, state->offset + state->length);
+  if (state->record.requests_drain) {
+    struct leasefs_intercept_request request = {.operation = LEASEFS_INTERCEPT_DRAIN,
+                                                .region_id = region->id};
+    send_request(state->file.descriptor, &request);
+  }
+  return true;
+}
+
+static enum Outcome write_to_region(struct Region* region, struct WriteState* state) {
+  // A process that is killed between two steps leaves a hole for others with the same file offset.
+  if ((state->call->uses_file_offset && !region->is_opener) ||
+      !allocate_record_pages(region, state->length)) {
+    return kNeedsSystemCall;
+  }
+  for (int count = 0; !stage_record(region, state); ++count) {
+    const bool lacks_permission = is_extending(state) && !region->may_extend;
+    if (count == kMaxAuthorizationCount || (lacks_permission && !is_request_due(&state->file))) {
+      return kNeedsSystemCall;
+    }
+    struct leasefs_intercept_request request = make_request(state);
+    request.operation = LEASEFS_INTERCEPT_AUTHORIZE;
+    request.region_id = region->id;
+    request.may_extend = region->may_extend;
+    const int error_number = send_request(state->file.descriptor, &request);
+    if (error_number == EINTR) return kInterrupted;
+    if (error_number != 0) return error_number == EAGAIN ? kNeedsSystemCall : kRegionEnded;
+    region->may_extend = request.may_extend != 0;
+  }
+  return kStaged;
+}
+
+static enum Outcome stage_write(struct WriteState* state) {
+  if (state->call->flags != 0 || state->file.has_set_id_bits) return kNeedsSystemCall;
+  state->length = compute_length(state->call);
+  if (state->length == 0) return kNeedsSystemCall;
+  struct Region* region = acquire_region(&state->file, state->length);
+  if (region == NULL && !is_request_due(&state->file)) return kNeedsSystemCall;
+  if (!is_plain_write(state)) {
+    if (region != NULL) release_region(region);
+    return kNeedsSystemCall;
+  }
+  if (region == NULL) {
+    struct leasefs_intercept_request request = make_request(state);
+    int error_number = 0;
+    region = attach_region(&state->file, &request, &error_number);
+    if (error_number == ENOTTY) record_foreign_file(state->file.descriptor, &state->file);
+    if (region == NULL) return error_number == EINTR ? kInterrupted : kNeedsSystemCall;
+    record_granted_request(&state->file);
+  }
+  const enum Outcome outcome = write_to_region(region, state);
+  (outcome == kRegionEnded ? discard_region : release_region)(region);
+  return outcome;
+}
+
+// Afterwards any later write outranks this one, on every machine.
+static void wait_for_ordering(const struct leasefs_staging_call* record) {
+  int64_t time = read_clock();
+  const int64_t return_time = leasefs_get_return_time(record, time);
+  for (; time < return_time; time = read_clock()) {
+    const int64_t delay = return_time - time - kTimerSlackNs;
+    if (delay > 0) {
+      const struct timespec duration = {delay / 1000000000, delay % 1000000000};
+      syscall(SYS_nanosleep, &duration, NULL);
+    } else {
+      syscall(SYS_sched_yield);
+    }
+  }
+}
+
+// The kernel places an append at its cached size, and the mount may take any write there for one.
+static bool uses_cached_size(const struct WriteState* state) {
+  const struct WriteCall* call = state->call;
+  if ((call->flags & RWF_APPEND) != 0 || (read_status_flags(call->descriptor) & O_APPEND) != 0) {
+    return true;
+  }
+  const off_t offset = state->has_advanced_file_offset ? (off_t)state->offset
+                       : call->uses_file_offset        ? move_file_offset(call->descriptor, 0)
+                                                       : call->offset;
+  return (uint64_t)offset == state->file.cached_size;
+}
+
+// Returns the bytes that a call has not written to the file offset, unless that has moved on.
+static void restore_file_offset(const struct WriteState* state, ssize_t result) {
+  const off_t rest = (off_t)state->length - (result < 0 ? 0 : result);
+  const off_t end = (off_t)(state->offset + state->length);
+  const int descriptor = state->file.descriptor;
+  if (rest == 0 || move_file_offset(descriptor, 0) != end) return;
+  const off_t offset = move_file_offset(descriptor, -rest);
+  if (offset >= 0 && offset != end - rest) move_file_offset(descriptor, rest);
+}
+
+bool try_staged_write(const struct WriteCall* call, ssize_t* result) {
+  if (should_skip_descriptor(call->descriptor)) return false;
+  int error_number = errno;
+  struct WriteState state = {.call = call};
+  if (!identify_file(call->descriptor, &state.file)) {
+    record_foreign_file(call->descriptor, NULL);
+    errno = error_number;
+    return false;
+  }
+  pthread_testcancel();
+  const enum Outcome outcome = stage_write(&state);
+  if (outcome == kStaged) {
+    wait_for_ordering(&state.record);
+    *result = (ssize_t)state.length;
+    errno = error_number;
+    return true;
+  }
+  const bool has_ended = outcome == kInterrupted || state.has_advanced_file_offset;
+  if (outcome == kInterrupted) {
+    *result = -1;
+    error_number = EINTR;
+  } else {
+    if (has_staged_extension(&state.file) && uses_cached_size(&state)) {
+      update_cached_size(call->descriptor);
+      record_staged_extension(&state.file, 0);  // The file may have been truncated.
+    }
+    if (state.has_advanced_file_offset) {
+      *result = syscall(SYS_pwritev, call->descriptor, call->buffers, call->buffer_count,
+                        state.offset, 0L);
+      if (*result < 0) error_number = errno;
+    }
+  }
+  if (state.has_advanced_file_offset) restore_file_offset(&state, *result);
+  errno = error_number;
+  return has_ended;
+}

@@ -1,0 +1,167 @@
+"""libleasefs_intercept.so changes no result, and a process cannot harm its mount through it."""
+
+import errno
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from applications.interpreter import (execute_line, execute_successfully, read_result, send_line,
+                                      start_interpreter)
+from applications.machines import Machines
+from applications.mpi_jobs import make_mpi_command, verify_checkpoint
+from applications.record_writer import RECORD_SIZE, count_valid_records
+from applications.scenarios import interception, processes, sizes
+from applications.system_calls import expect_error
+from support.build import BINARY, LIBRARY_BUILD_DIRECTORY, REPOSITORY
+from support.interception import (LIBRARY, add_interception, count_write_calls, list_shared_ranges,
+                                  remove_interception)
+from support.processes import wait_until
+
+
+def start_writer(path: Path) -> subprocess.Popen:
+    """The interpreter's `writer` is a RecordWriter, which has a region."""
+    environment = {**add_interception(os.environ), "PYTHONPATH": str(REPOSITORY / "tests")}
+    interpreter = start_interpreter(path, env=environment)
+    execute_successfully(interpreter, "from applications.record_writer import *",
+                         "writer = RecordWriter(descriptor); writer.write_series()")
+    return interpreter
+
+
+@pytest.fixture
+def machines(start_cluster):
+    return Machines(start_cluster(metadata_servers=1), 3)
+
+
+def test_scenarios_describe_the_system_calls(machines):
+    machines.environment = remove_interception(machines.environment)
+    machines.run_scenarios(interception)
+
+
+@pytest.mark.parametrize("module", [interception, sizes, processes],
+                         ids=lambda module: module.__name__.split(".")[-1])
+def test_scenarios_with_interception(machines, module):
+    machines.environment = add_interception(machines.environment)
+    machines.run_scenarios(module)
+
+
+@pytest.mark.parametrize("library", ["ompio", "romio321"])
+def test_independent_mpi_writes(machines, library):
+    shape = (2, 23, 37, 211)
+    for file_format in "mpiio", "pnetcdf", "hdf5":
+        options = {"file_format": file_format, "library": library}
+        command = make_mpi_command(machines, "write", 8, shape, access="independent", **options)
+        machines.run_command(LIBRARY_BUILD_DIRECTORY / "bin/leasefs", "run", "--", *command)
+        verify_checkpoint(machines, shape, **options)
+
+
+def test_signal_handlers_write_and_threads_are_cancelled(machines):
+    machines.environment = add_interception(machines.environment)
+    machines.run_command(BINARY.parent / "interrupted_writer", "file")
+
+
+def test_stopped_writer_blocks_nobody(machines):
+    """The writer spends most of its time in the library, so some stops fall within a call."""
+    first, second = (path / "file" for path in machines.paths[:2])
+    with start_writer(first) as writer:
+        execute_successfully(writer, "import signal; is_stopped = []",
+                             "signal.signal(signal.SIGUSR1, lambda *_: is_stopped.append(True))",
+                             "data = os.urandom(60000)")
+        send_line(writer, "while not is_stopped: os.pwrite(descriptor, data, 1 << 20)")
+        try:
+            for size in range(2 << 20, (2 << 20) + 20):
+                writer.send_signal(signal.SIGSTOP)
+                for path in first, second:
+                    os.truncate(path, size)  # It recalls the writer's range.
+                    assert len(path.read_bytes()) == size
+                writer.send_signal(signal.SIGCONT)
+        finally:
+            writer.send_signal(signal.SIGCONT)
+            writer.send_signal(signal.SIGUSR1)
+        assert read_result(writer) == "ok"
+        execute_successfully(writer, "os.pwrite(descriptor, data, 1 << 20)",
+                             "assert os.pread(descriptor, 60000, 1 << 20) == data")
+
+
+def test_idle_writer_is_committed_and_keeps_no_memory_of_the_mount(machines):
+    daemon_id = machines.mounts[0].process.pid
+    remote_path = machines.paths[1] / "file"
+    with start_writer(machines.paths[0] / "file") as writer:
+        assert len(list_shared_ranges(writer.pid)) >= 2
+        wait_until(lambda: len(list_shared_ranges(daemon_id)) == 1, "only the credits are mapped")
+        record_count = wait_until(lambda: count_valid_records(remote_path), "a commit by age")
+        execute_successfully(writer, f"assert writer.record_count == {record_count}",
+                             "writer.write_series()")
+    wait_until(lambda: not list_shared_ranges(daemon_id), "the credits are unmapped")
+    assert count_valid_records(remote_path) > record_count
+
+
+def test_process_that_overwrites_its_memory_loses_no_write_of_another(machines):
+    for byte in None, 0, 0x7f, 0xff:
+        path = machines.paths[0] / str(byte)
+        with start_writer(path) as faulty_writer, start_writer(path) as writer:
+            send_line(writer, "for _ in range(5000): writer.write_record()")
+            execute_successfully(faulty_writer, f"writer.overwrite_shared_memory({byte})")
+            assert read_result(writer) == "ok"
+            execute_successfully(writer, "for _ in range(1000): writer.write_record()",
+                                 "os.close(descriptor)")
+            record_count = count_valid_records(machines.paths[1] / path.name)
+            execute_successfully(writer, f"assert writer.record_count == {record_count}")
+
+
+def test_malformed_record_fails_its_descriptor_and_marks_the_file(machines):
+    path = machines.paths[0] / "file"
+    (machines.paths[0] / "checkpoint").write_bytes(b"good")
+    with start_writer(path) as writer:
+        line = "writer.corrupt_head(); os.fsync(descriptor)"
+        wait_until(lambda: execute_line(writer, line) == "EIO", "fsync fails")
+        assert execute_line(writer, "writer.write_record()") == "EIO"
+        assert execute_line(writer, "os.close(descriptor)") == "EIO"
+    with expect_error(errno.EIO):
+        os.rename(path, machines.paths[0] / "checkpoint")
+
+
+def test_writes_fail_after_the_crash_of_the_mount(machines):
+    with start_writer(machines.paths[0] / "file") as writer:
+        machines.mounts[0].process.kill()
+        machines.mounts[0].process.wait()
+        error_name = execute_line(writer, "while True: os.pwrite(descriptor, b'data', 0)")
+        assert error_name in ("ENOTCONN", "ECONNABORTED")
+        assert execute_line(writer, "os.close(descriptor)") == "ENOTCONN"
+
+
+def test_quota_refuses_a_write_and_saves_the_earlier_ones(machines):
+    machines.cluster.run_command("quota", "set", "--directory", "/", "--bytes", "3M")
+    with start_writer(machines.paths[0] / "file") as writer:
+        execute_successfully(writer, "os.lseek(descriptor, 0, os.SEEK_END)")
+        assert execute_line(writer, "for index in range(writer.record_count, 10**6): "
+                            "os.write(descriptor, make_record(index))") == "EDQUOT"
+        execute_successfully(writer,
+                             "assert os.lseek(descriptor, 0, os.SEEK_CUR) == index * RECORD_SIZE",
+                             "os.close(descriptor)")
+        record_count = count_valid_records(machines.paths[1] / "file")
+        execute_successfully(writer, f"assert index == {record_count}")
+        assert 3000 < record_count <= (3 << 20) / RECORD_SIZE
+        assert count_write_calls(writer.pid) < record_count / 2
+
+
+def test_run_changes_only_the_preloaded_libraries():
+    script = "grep -e SigIgn -e SigBlk /proc/self/status; ulimit -Sn; echo $0 $1; exit 7"
+    command = ["sh", "-c", script, "--json", "--"]
+    launcher = ["prlimit", "--nofile=500:"]
+    program = LIBRARY_BUILD_DIRECTORY / "bin/leasefs"
+    expected = subprocess.run([*launcher, *command], capture_output=True)
+    result = subprocess.run([*launcher, program, "run", "--", *command], capture_output=True)
+    assert (result.returncode, result.stdout, result.stderr) == (7, expected.stdout, b"")
+    nested = subprocess.check_output([program, "run", "--", program, "run", "--", "printenv",
+                                      "LD_PRELOAD"], env={**os.environ, "LD_PRELOAD": "libm.so.6"})
+    assert nested.decode() == f"libm.so.6:{LIBRARY}\n"
+    missing = subprocess.run([program, "run", "--", "/missing"], capture_output=True, text=True)
+    assert missing.returncode != 0 and "cannot run /missing" in missing.stderr
+
+
+def test_library_depends_only_on_the_c_library():
+    headers = subprocess.check_output(["objdump", "--private-headers", LIBRARY], text=True)
+    assert [line.split()[1] for line in headers.splitlines() if "NEEDED" in line] == ["libc.so.6"]
