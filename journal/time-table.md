@@ -109,3 +109,8 @@ the grid sent the metadata server 211,000 commits, 190,000 requests for stamps a
 | Waiting: each descriptor coordinates by itself, and opens take two seconds with idle links | One writer per mount and file; fewer requests |
 | Busy: small WRITEs cost the data servers two to five times the CPU time per byte, and rows fill the clients' cores | Combined frames; staging buffers; interception |
 | The limit itself | Erasure coding sends 1.25 bytes in place of 2 |
+
+## The question after those changes
+
+The shared writer, the staging buffers, combined frames, interception and erasure coding were each measured on one machine. Do they shorten the stall where
+packets and processors are scarce, and does anything fail with 4,000 mounts that holds with 200?
