@@ -211,6 +211,10 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
 
   Task<Status> flush(CommitTiming timing) override {
     CO_RETURN_IF_ERROR(check_open());
+    if (timing == CommitTiming::kWithOtherDescriptors &&
+        (has_uncommitted_writes(*cursor_) || cursor_->stream.get_last_transaction() > 0)) {
+      session_.expect_other_closes(*cursor_->handle);
+    }
     CO_RETURN_IF_ERROR(co_await commit_writes(cursor_, timing));
     co_return check_locks();
   }

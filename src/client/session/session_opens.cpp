@@ -143,6 +143,18 @@ Result<std::shared_ptr<Handle>> SessionState::create_handle(const Attempt& attem
   return handle;
 }
 
+// A checkpoint closes its shared files in a row, and would wait for one commit after the other.
+void SessionState::expect_other_closes(Handle& handle) {
+  if (handle.get_layout().is_only_writer()) return;
+  std::vector<std::shared_ptr<Handle>> others;
+  for (const auto& [layout_id, other] : handles_) {
+    if (other != &handle && other->is_writable() && !other->get_layout().is_only_writer()) {
+      others.push_back(other->shared_from_this());
+    }
+  }
+  for (const auto& other : others) other->get_writer().expect_close();
+}
+
 void SessionState::start_close(std::shared_ptr<SharedHandle> shared) {
   ++running_close_count_;
   close_scope_.spawn(run_close(std::move(shared)));

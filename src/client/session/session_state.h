@@ -101,6 +101,8 @@ class SessionState {
   // soon.
   void close_read_only(OpenResult opened, const pb::Open::Request& request);
 
+  // Call it when a program closes a descriptor that has written to `handle`.
+  void expect_other_closes(Handle& handle);
   // Runs SharedHandle::close() in the background.
   void start_close(std::shared_ptr<SharedHandle> shared);
 

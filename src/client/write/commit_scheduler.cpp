@@ -6,6 +6,7 @@ namespace leasefs::client {
 namespace {
 
 constexpr Duration kMinIdleTime = 600ms;
+constexpr Duration kShortIdleTime = 10ms;
 constexpr Duration kMinWriteAge = 12s;
 
 }  // namespace
@@ -22,6 +23,12 @@ void CommitScheduler::record_write() {
   if (scope_.get_task_count() == 0) scope_.spawn(run_commits());
 }
 
+void CommitScheduler::shorten_idle_time() {
+  if (deadline_ && std::exchange(idle_time_, kShortIdleTime) != kShortIdleTime) {
+    idle_time_changed_.notify_all();
+  }
+}
+
 Task<> CommitScheduler::run_commit(Callback on_end) {
   co_await commit_();
   on_end();
@@ -33,7 +40,7 @@ Task<> CommitScheduler::run_commits() {
     if (is_busy_()) last_busy_time_ = now;
     const LocalTime due_time = std::min(*deadline_, last_busy_time_ + idle_time_);
     if (now < due_time) {
-      co_await sleep_for(runtime_, due_time - now);
+      co_await idle_time_changed_.wait(due_time - now);
     } else {
       deadline_.reset();
       co_await commit_();

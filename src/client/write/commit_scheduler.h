@@ -25,6 +25,8 @@ class CommitScheduler {
   void record_write();
   // Call it when a commit takes over the open transaction.
   void record_seal() { deadline_.reset(); }
+  // Commits the open transaction at the next short pause of its writes.
+  void shorten_idle_time();
   // Commits at once, and then calls `on_end`.
   void start_commit(Callback on_end) { immediate_scope_.spawn(run_commit(std::move(on_end))); }
 
@@ -39,6 +41,7 @@ class CommitScheduler {
   std::optional<LocalTime> deadline_;  // By age. Set while the open transaction has writes.
   LocalTime last_busy_time_;
   Duration idle_time_{};
+  Condition idle_time_changed_{runtime_};
   TaskScope scope_;
   TaskScope immediate_scope_;
 };

@@ -68,6 +68,8 @@ class Writer final : private Stager::Target {
   Task<Status> commit(CommitMode mode = CommitMode::kNormal);
   // Commits the writes of `stream`, and fails only if some of those are lost.
   Task<Status> commit_stream(WriteStream& stream, CommitTiming timing = CommitTiming::kImmediate);
+  // With SessionOptions::commits_by_age, commits at the next short pause of the writes.
+  void expect_close();
   // Records the `writes` of a MARKINCOMPLETE on their replicas, and closes the layout.
   Task<Status> commit_lost_writes(std::span<const LostWrite> writes, uint64_t loss_id,
                                   uint64_t report_id);

@@ -16,6 +16,11 @@ Task<> Writer::commit_in_background() {
   std::ignore = co_await commit(CommitMode::kBackground);
 }
 
+void Writer::expect_close() {
+  stager_.drain_if_possible();
+  if (scheduler_) scheduler_->shorten_idle_time();
+}
+
 // Without a scheduler, the application decides where a transaction ends.
 void Writer::commit_for_space(Callback on_end) {
   if (!scheduler_) return on_end();

@@ -249,6 +249,35 @@ TEST_F(SharedWriterScenario, CallSharesNoRequestFromBeforeItsStart) {
   EXPECT_EQ(*stat_count, 2);
 }
 
+TEST_F(SharedWriterScenario, BurstOfCallsSharesRequestsThatAreAnsweredWithinIt) {
+  uint64_t size = 0;
+  const SimulatedTime start_time = simulator.get_time();
+  ASSERT_THAT(run_task(store_size(size)), is_ok());
+  const Duration interval = std::min<Duration>((simulator.get_time() - start_time) / 4, 100us);
+  const auto stat_count = count_requests<pb::Stat>();
+  for (size_t rank = 0; rank < kRankCount; ++rank)
+    std::ignore = start_task(store_size(size), interval);
+  simulator.run_for(100ms);
+  EXPECT_EQ(*stat_count, 2);
+}
+
+TEST_F(SharedWriterScenario, CloseOfASharedFileCommitsTheOtherSharedFiles) {
+  cluster.get_session_options().commits_by_age = true;
+  Client& mount = add_client();
+  client::Session& session = *mount.machine.get_session();
+  const auto shared_peer = run_task(get_session().open(make_open_request("/next", true))).value();
+  const auto shared = run_task(session.open(make_open_request("/next", true))).value();
+  const auto log = run_task(session.open(make_open_request("/log", true))).value();
+  const std::array pieces{client::WritePiece{0, "data"}};
+  for (const auto& file : {shared, log}) ASSERT_THAT(run_task(file->write(pieces)), is_ok());
+  ASSERT_THAT(run_task(mount.write_text(0, "data")), is_ok());
+  ASSERT_THAT(run_task(mount.file->get_file().flush(client::CommitTiming::kWithOtherDescriptors)),
+              is_ok());
+  simulator.run_for(200ms);
+  EXPECT_EQ(shared->get_uncommitted_end(), 0);
+  EXPECT_EQ(log->get_uncommitted_end(), 4);
+}
+
 TEST_F(SharedWriterScenario, OpenTakesTheLayoutOfItsLookup) {
   client::Session& session = *connect_client().machine.get_session();
   const auto open_count = count_requests<pb::Open>();
