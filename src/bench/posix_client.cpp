@@ -33,7 +33,7 @@ class PosixHandle final : public FileHandle {
 
   Status write(std::span<const client::WritePiece> pieces) override {
     has_unsynced_writes_ = true;
-    for (auto [offset, bytes] : pieces) {
+    for (auto [offset, bytes, owner] : pieces) {
       while (!bytes.empty()) {
         const ssize_t count = ::pwrite(descriptor_, bytes.data(), bytes.size(), offset);
         RETURN_IF_ERROR(check_system_call(count, "write", path_));

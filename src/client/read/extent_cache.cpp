@@ -38,7 +38,7 @@ void ExtentCache::copy_bytes(Key key, ReadPiece piece) {
 }
 
 void ExtentCache::store_bytes(Key key, WritePiece piece) {
-  auto& [offset, bytes] = piece;
+  auto& [offset, bytes, owner] = piece;
   for (auto entry = extents_.upper_bound({key, offset}); !bytes.empty();) {
     size_t length = 0;
     if (is_overlapping(entry, key, {offset, offset + 1})) {

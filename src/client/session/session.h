@@ -23,6 +23,8 @@ class StagingLanes;
 struct WritePiece {
   uint64_t offset = 0;
   std::string_view bytes;
+  // If set, it contains `bytes` and is never changed again, so that they need not be copied.
+  const Buffer* owner = nullptr;
 };
 
 // Returns memory that is aligned to 64 bytes and may be released on any thread, or an empty Buffer.

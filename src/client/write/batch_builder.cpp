@@ -25,10 +25,6 @@ void complete_checksums(const BufferList& payload, std::vector<uint32_t>& checks
 
 }  // namespace
 
-void PayloadCopy::copy_and_checksum() const {
-  run_payload_copies({this, 1});
-}
-
 void run_payload_copies(std::span<const PayloadCopy> copies) {
   const char* end = nullptr;    // Of the previous copy.
   const char* chunk = nullptr;  // The first without a checksum that these copies may fill.

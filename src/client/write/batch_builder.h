@@ -17,8 +17,6 @@ struct PayloadCopy {
   char* destination = nullptr;
   size_t head_size = 0;           // Bytes before the first checksum chunk boundary.
   uint32_t* checksums = nullptr;  // Receives those of the whole chunks that follow.
-
-  void copy_and_checksum() const;
 };
 using PayloadCopies = absl::InlinedVector<PayloadCopy, 4>;
 

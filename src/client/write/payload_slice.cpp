@@ -15,7 +15,7 @@ void PayloadSlice::add_extent(const std::shared_ptr<PendingBatch>& batch, WriteP
     batches_.push_back(batch);
   }
   const size_t previous_count = copies_.size();
-  batch->builder.add_extent(piece.offset, piece.bytes, stamp, merge_floor, copies_);
+  batch->builder.add_extent(piece.offset, piece.bytes, stamp, merge_floor, copies_, piece.owner);
   if (piece.bytes.size() >= kMinDeferredCopySize) {
     size_ += piece.bytes.size();
     return;

@@ -321,7 +321,8 @@ void Writer::reserve_fragments(WriteCall& call) {
         offset, std::min(piece.bytes.size() - call.piece_offset, kBatchSize));
     if (length > 0) {
       const ClusterTime stamp = call.first_stamp->advance_by(call.piece_index).time;
-      reserve_fragment(call.slice, {offset, piece.bytes.substr(call.piece_offset, length)}, stamp,
+      reserve_fragment(call.slice,
+                       {offset, piece.bytes.substr(call.piece_offset, length), piece.owner}, stamp,
                        call.merge_floor);
       call.stream.record_transaction(open_->number);
       record_range({offset, offset + length}, stamp, call.merge_floor);

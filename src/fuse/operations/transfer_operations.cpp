@@ -95,6 +95,7 @@ Status write_file(const Request& request, fuse_ino_t /*inode*/, const char* /*da
   if (info->writepage != 0) {
     RETURN_IF_ERROR(write_back_pages(request, handle, write.piece));
   } else {
+    write.piece.owner = buffer.get_payload_owner();
     Status status = request.get_file_system().lost_locks.check_thread(request.get_thread_id());
     if (status) status = run_direct_write(request, handle, write);
     if (!status) record_refused_write(request, handle, write, status.error());
