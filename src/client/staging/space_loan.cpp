@@ -46,7 +46,7 @@ bool SpaceLoan::has_credit(ByteRange range) const {
   for (uint64_t offset = range.offset; offset < range.end;) {
     const uint64_t part_length = striping_.get_length_in_unit(offset, range.end - offset);
     if (std::cmp_less(__atomic_load_n(get_credit(striping_.get_stripe(offset)), __ATOMIC_RELAXED),
-                      leasefs_compute_record_cost(part_length))) {
+                      leasefs_compute_record_cost(part_length, striping_.data_shard_count))) {
       return false;
     }
     offset += part_length;

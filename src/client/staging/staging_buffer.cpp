@@ -34,7 +34,8 @@ StagingBuffer::StagingBuffer(Buffer header, Buffer ring, Buffer credits, Stripin
   LEASEFS_CHECK(std::has_single_bit(ring_size_) && ring_size_ <= LEASEFS_STAGING_MAX_RING_SIZE);
   *get_header() = {.ring_size = ring_size_,
                    .stripe_unit = striping.stripe_unit,
-                   .stripe_count = striping.stripe_count};
+                   .stripe_count = striping.stripe_count,
+                   .data_shard_count = striping.data_shard_count};
 }
 
 void StagingBuffer::grant_authorization(const leasefs_staging_authorization& authorization) {

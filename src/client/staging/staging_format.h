@@ -60,9 +60,10 @@ struct leasefs_staging_header {
   uint64_t waiting_call_count;  // Of consecutive calls with an ordinary wait.
   uint64_t caller_padding[6];
   // The owner writes the rest, and never reads it.
-  uint64_t ring_size;  // A power of two. It and the next two never change.
+  uint64_t ring_size;  // A power of two. It and the next three never change.
   uint64_t stripe_unit;
   uint64_t stripe_count;
+  uint64_t data_shard_count;  // 1 for mirrors.
   uint64_t drained_position;
   uint64_t released_position;  // The caller may overwrite the records before it.
   struct leasefs_staging_authorization authorization;
@@ -100,9 +101,9 @@ static inline int64_t* leasefs_get_stripe_credits(struct leasefs_staging_credits
   return (int64_t*)(credits + 1);
 }
 
-// An upper bound of the log bytes for `length` bytes within one stripe unit.
-static inline uint64_t leasefs_compute_record_cost(uint64_t length) {
-  return length + length / 64 + 40;
+// An upper bound of one replica's log bytes for `length` bytes within one stripe unit.
+static inline uint64_t leasefs_compute_record_cost(uint64_t length, uint64_t data_shard_count) {
+  return length / data_shard_count + length / 64 + 40;
 }
 
 static inline uint64_t leasefs_get_ring_distance(uint64_t from, uint64_t to) {
@@ -157,7 +158,8 @@ static inline bool leasefs_take_stripe_credits(const struct leasefs_staging_head
     const uint64_t unit_rest = (unit + 1) * header->stripe_unit - offset;
     const uint64_t part_length = length < unit_rest ? length : unit_rest;
     int64_t* credit = leasefs_get_stripe_credits(credits) + unit % header->stripe_count;
-    const int64_t cost = (int64_t)leasefs_compute_record_cost(part_length);
+    const int64_t cost =
+        (int64_t)leasefs_compute_record_cost(part_length, header->data_shard_count);
     if (__atomic_sub_fetch(credit, cost, __ATOMIC_RELAXED) < 0) return false;
     offset += part_length;
     length -= part_length;
