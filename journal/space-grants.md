@@ -84,3 +84,17 @@ then failed in 0 of 32 runs.
 
 A writer asked for as much again as it had written, so a rank with 4 MiB in each of four files sent ten GETSPACE requests when the disks
 were too small for a useful base grant. It now asks for eight times as much, at least 8 MiB, and presumes a run from its first large call.
+
+## Requests of strided writers on full disks
+
+A strided checkpoint of 2 TB that filled the disks to 85% sent 3.6 million GETSPACE requests, one for 12 records. When the desired bytes did not fit, each
+stripe got the same fraction of them. A strided writer desires one or two records per stripe, so that fraction covered no record, and the next call asked again.
+The first writers also took all of the space, so the others had it recalled, and nothing was granted beyond the required bytes for a second.
+
+`SpaceRequestTest` has 48 writers of 64 records on 12 simulated servers. The counts are exact; the full size has not run again.
+
+| Change | Requests with mirrors |
+| --- | --- |
+| None | 3,541 |
+| A client that gets a fraction predicts fewer calls | 1,008 |
+| And a writer's desired bytes take at most half of an equal share of the file's room | 885 |

@@ -1,6 +1,7 @@
 #include "client/write/space_grant.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "client/session/layout.h"
 #include "client/write/batch_builder.h"
@@ -16,7 +17,7 @@ constexpr uint64_t kBytesPerExtent = 32;
 constexpr uint64_t kDataBytesPerChecksumByte = 512;
 constexpr uint64_t kBytesPerBatch = SpaceGrant::kBytesPerBatch;
 
-constexpr uint64_t kMaxPredictedBytes = 64 * kMiB;
+constexpr uint64_t kMinPredictedBytes = 64 * kKiB;
 // A sequential writer is expected to write this multiple of its bytes so far.
 constexpr uint64_t kSequentialGrowthFactor = 8;
 constexpr uint64_t kMinSequentialBytes = 8 * kMiB;
@@ -116,21 +117,23 @@ void SpaceForecast::add_call(ByteRange range) {
 
 // A large first call is presumed to start a sequential run. Without the other
 // prediction, a strided writer would ask for every record once the base grant is smaller than that.
-void SpaceForecast::add_later_calls(Striping striping, StripeBytes& requirement) const {
+void SpaceForecast::add_later_calls(Striping striping, uint64_t max_bytes,
+                                    StripeBytes& requirement) const {
   const ByteRange range = last_call_;
   if (range.is_empty()) return;
   const bool is_first_call = sequential_range_.is_empty();
   if (range.offset == sequential_range_.end ||
       (is_first_call && range.end - range.offset >= kBatchSize / 2)) {
     const uint64_t run_length = sequential_range_.end - sequential_range_.offset;
-    add_range(striping, range.end,
-              std::clamp(std::min(run_length, kMaxPredictedBytes) * kSequentialGrowthFactor,
-                         kMinSequentialBytes, kMaxPredictedBytes),
-              requirement);
+    add_range(
+        striping, range.end,
+        std::min(max_bytes, std::max(std::min(run_length, max_bytes) * kSequentialGrowthFactor,
+                                     kMinSequentialBytes)),
+        requirement);
     return;
   }
   StripeBytes parts;
-  for (const ByteRange call : history_.predict_calls(range, kMaxPredictedBytes)) {
+  for (const ByteRange call : history_.predict_calls(range, max_bytes)) {
     add_range(striping, call.offset, call.end - call.offset, parts);
   }
   // Each call may find its stripe's batch sealed, and need another.
@@ -228,7 +231,7 @@ StripeBytes SpaceGrant::predict_requirement(const SpaceForecast& own_forecast,
   std::vector<uint64_t> byte_counts(striping.stripe_count);
   for (const SpaceForecast* forecast : streams.list_forecasts()) {
     StripeBytes parts;
-    forecast->add_later_calls(striping, parts);
+    forecast->add_later_calls(striping, max_predicted_bytes_, parts);
     // That call may be waiting for space too.
     if (const ByteRange call = forecast->get_last_call(); forecast != &own_forecast) {
       add_range(striping, call.offset, call.end - call.offset, parts);
@@ -254,7 +257,8 @@ Task<Status> SpaceGrant::request_space(SpaceRequirement requirement, const Space
     encode_requirement(striping, requirement.stripe_bytes, *request.mutable_required());
     encode_requirement(striping, predict_requirement(forecast, streams),
                        *request.mutable_desired());
-    CO_ASSIGN_OR_RETURN(const auto reply, co_await send_request(std::move(request)));
+    CO_ASSIGN_OR_RETURN(const auto reply, co_await send_request(request));
+    if (reply.has_grant()) adapt_prediction(request, reply.grant().amount());
     if (reply.has_grant() || !is_limited_) continue;
     if (!layout_.may_keep_waiting(backoff, "space", reply.delay_reason())) {
       co_return make_error(ErrorCode::kNoSpace, "no space became available for file {}: {}",
@@ -264,6 +268,28 @@ Task<Status> SpaceGrant::request_space(SpaceRequirement requirement, const Space
     co_await sleep_for(layout_.get_runtime(), std::min(backoff.get_next_delay(), kMaxRetryDelay));
   }
   co_return Status();
+}
+
+// With too little room, the metadata server grants the same fraction of each stripe's desired
+// bytes. Less than one call for each of many stripes is useless, so the next request predicts fewer
+// calls.
+void SpaceGrant::adapt_prediction(const pb::GetSpace::Request& request,
+                                  const pb::SpaceAmount& granted) {
+  const auto sum_bytes = [](const pb::SpaceAmount& amount) {
+    return std::reduce(amount.extra_bytes().begin(), amount.extra_bytes().end());
+  };
+  const uint64_t desired_bytes = sum_bytes(request.desired());
+  const uint64_t granted_bytes = subtract_saturating(
+      sum_bytes(granted), sum_bytes(request.held()) + sum_bytes(request.required()));
+  // A recall grants nothing, and says nothing about the room.
+  if (granted_bytes == 0) return;
+  const uint64_t byte_count =
+      granted_bytes < desired_bytes
+          ? std::min(granted_bytes * layout_.get_placement()->scheme.data_shard_count,
+                     max_predicted_bytes_) /
+                2
+          : max_predicted_bytes_ / 2 * 3;
+  max_predicted_bytes_ = std::clamp(byte_count, kMinPredictedBytes, kMaxPredictedBytes);
 }
 
 pb::GetSpace::Request SpaceGrant::release_unused_space() {

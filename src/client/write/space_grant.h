@@ -35,8 +35,9 @@ class SpaceForecast {
  public:
   // Call it once for each write call, before that asks for space.
   void add_call(ByteRange range);
-  // Adds the calls after the last one to `requirement`, in any order of stripes.
-  void add_later_calls(Striping striping, StripeBytes& requirement) const;
+  // Adds up to `max_bytes` of the calls after the last one to `requirement`, in any order of
+  // stripes.
+  void add_later_calls(Striping striping, uint64_t max_bytes, StripeBytes& requirement) const;
   [[nodiscard]] ByteRange get_last_call() const { return last_call_; }
 
  private:
@@ -117,11 +118,14 @@ class SpaceGrant {
     uint64_t held_bytes = 0;  // The sum of the charges.
   };
 
+  static constexpr uint64_t kMaxPredictedBytes = 64 * kMiB;
+
   void apply_grant(const pb::SpaceGrant& grant);
   // Gives up the unused space, and returns the request that says so.
   pb::GetSpace::Request release_unused_space();
   Task<Result<pb::GetSpace::Reply>> send_request(pb::GetSpace::Request request);
   Task<> return_unused_space();
+  void adapt_prediction(const pb::GetSpace::Request& request, const pb::SpaceAmount& granted);
   [[nodiscard]] StripeBytes predict_requirement(const SpaceForecast& own_forecast,
                                                 const WriteStreamSet& streams) const;
 
@@ -135,6 +139,7 @@ class SpaceGrant {
   std::map<uint32_t, StripeSpace> stripes_;
   uint64_t unreported_stored_bytes_ = 0;  // Of the grants before the current one.
   uint64_t sequence_ = 0;
+  uint64_t max_predicted_bytes_ = kMaxPredictedBytes;  // For each descriptor.
   QuotaAllowance quota_;
   Semaphore request_mutex_;
   TaskScope scope_;

@@ -301,8 +301,7 @@ ReplicaTracker::ReplicaTracker(Term& term, const DataServers& servers)
     // The outages of earlier terms are unknown.
     for (const auto& [index, stripe] : file.placement.stripes.get_explicit_stripes()) {
       if (is_stripe_regular(file, stripe) || !may_copy_miss_batches(state, file, stripe) ||
-          (stripe.replicas.size() == file.get_replica_count() &&
-           !has_restarted_server(state, file, stripe))) {
+          (stripe.changed_epoch == 1 && !has_restarted_server(state, file, stripe))) {
         continue;
       }
       StripeRecovery& recovery = recoveries_[file_id][index];

@@ -339,11 +339,17 @@ uint64_t SpaceService::get_share_count() const {
 
 pb::SpaceAmount SpaceService::limit_desired_bytes(FileId file_id,
                                                   const pb::SpaceAmount& desired) const {
+  const SpaceLedger::FileSpace& file = *ledger_.find_file(file_id);
   double fraction = 1;
-  for (const auto [server_id, byte_count] : sum_by_server(*ledger_.find_file(file_id), desired)) {
+  for (const auto [server_id, byte_count] : sum_by_server(file, desired)) {
     if (term_.get_time() < ledger_.get_server(server_id).recall_end_time) return {};
+    // Otherwise the first writers of a file take all, and the others have their grants recalled.
+    const uint64_t share_bytes = capacity_.get_file_share(server_id, file_id)
+                                     .get_grantable_bytes(file.get_target_count(server_id)) /
+                                 (2 * file.grant_count);
     const uint64_t max_bytes =
-        capacity_.get_available_bytes(server_id, file_id) / kAvailableBytesPerDesiredByte;
+        std::min(share_bytes,
+                 capacity_.get_available_bytes(server_id, file_id) / kAvailableBytesPerDesiredByte);
     if (byte_count > max_bytes) {
       fraction = std::min(fraction, static_cast<double>(max_bytes) / byte_count);
     }
