@@ -5,6 +5,7 @@
 #include "data/copy/local_repair.h"
 #include "data/replica/compaction.h"
 #include "data/replica/data_verification.h"
+#include "data/replica/reclaimer.h"
 #include "data/replica/state_codec.h"
 
 namespace leasefs::data {
@@ -222,6 +223,8 @@ Task<Status> Copier::run_round(Replica& replica, Job& job) {
     std::ignore = co_await repair_locally(*store, std::move(round->corrupt_extents), *store);
     std::ignore = co_await store->find_corrupt_extents();
   }
+  round->result.is_disk_full = server_.storage.is_full() &&
+                               has_error(postpone_full_disk(server_, status), ErrorCode::kNoSpace);
   if (store == replica.get_store()) replica.finish_copy_round(round->result);
   if (round->is_done()) co_return Status();
   co_return status ? make_error(ErrorCode::kNotReady, "no peer has the missing data") : status;
@@ -234,7 +237,7 @@ Task<Status> Copier::copy_from_mirrors(Round& round, size_t peer_count) {
     Source source = co_await round.take_source(peer_count - i);
     const std::string name = source.server_name;
     if (const Status outcome = co_await copy_from_peer(round, std::move(source)); !outcome) {
-      status = make_peer_error(name, outcome.error());
+      if (!has_error(status, ErrorCode::kNoSpace)) status = make_peer_error(name, outcome.error());
     } else {
       ++exhausted_peer_count;
     }

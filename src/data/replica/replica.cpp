@@ -315,6 +315,11 @@ Task<Status> Replica::confirm_batches(BatchId first_id, uint32_t batch_count, ui
                            "no replica of stripe {} has all {} batches of transaction {}",
                            key_.stripe, batch_count, first_id.transaction);
     }
+    if (last_round_.number >= first_round_number && last_round_.is_disk_full) {
+      co_return make_error(ErrorCode::kNoSpace,
+                           "the data server is full, and cannot copy the batches of stripe {}",
+                           key_.stripe);
+    }
     context_.start_copy(key_);
     co_await batches_copied_.wait(deadline - get_time());
   }

@@ -89,7 +89,7 @@ class Replica {
   [[nodiscard]] std::optional<pb::ReplicaReport> make_report() const;
 
   // Waits up to `timeout` until batches 0 to batch_count - 1 are durable, and has them copied.
-  // Fails with kNotReady, or kDataLost if no replica of `epoch` or later has them and
+  // Fails with kNotReady, kNoSpace, or kDataLost if no replica of `epoch` or later has them and
   // their servers have every disk in use.
   Task<Status> confirm_batches(BatchId first_id, uint32_t batch_count, uint64_t epoch,
                                Duration timeout);
@@ -112,6 +112,7 @@ class Replica {
     bool has_exhausted_peers = false;
     // An I/O error or a disk that is not in use may hide further bytes.
     bool may_have_missed_bytes = false;
+    bool is_disk_full = false;  // It has failed for that reason, and no space is being reclaimed.
   };
   [[nodiscard]] bool needs_copy() const;
   [[nodiscard]] bool is_copy_urgent() const;

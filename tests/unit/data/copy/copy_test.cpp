@@ -103,6 +103,16 @@ TEST_F(CopyTest, ConfirmReportsLossOnlyAfterEveryPeerAnswered) {
   EXPECT_EQ(get_error_code(confirm_batches(0, {1, 1, 0}, 2)), ErrorCode::kDataLost);
 }
 
+TEST_F(CopyTest, ConfirmOnAFullServerFailsWithNoSpace) {
+  get_value(write_batch(1, {{1, 1, 0}, 0, generate_bytes(2 * kMiB, 1), 1}));
+  hosts_[0].disk.get_options().capacity_bytes = kMiB;
+  simulator_.run_for(2s);
+  EXPECT_EQ(get_error_code(confirm_batches(0, {1, 1, 0}, 1)), ErrorCode::kNoSpace);
+  hosts_[0].disk.get_options().capacity_bytes = kGiB;
+  simulator_.run_for(2s);
+  get_value(confirm_batches(0, {1, 1, 0}, 1));
+}
+
 TEST_F(CopyTest, RetiredPeerIsNotASufficientSourceOfBatches) {
   commit_bytes(0, 100);
   place_replica(1, pb::REPLICA_RETIRED);
