@@ -1,6 +1,7 @@
 #include "protocol/batch.h"
 
 #include <bit>
+#include <numeric>
 
 #include "common/checksum.h"
 #include "protocol/erasure/fragment_geometry.h"
@@ -22,6 +23,7 @@ uint32_t compute_descriptor_checksum(const pb::Batch& batch) {
       std::array<uint64_t, 3>{batch.layout_id(), batch.transaction(), batch.sequence()}, 0);
   checksum = extend_checksum(batch.offset_deltas(), checksum);
   checksum = extend_checksum(batch.lengths(), checksum);
+  checksum = extend_checksum(batch.repeat_counts(), checksum);
   checksum = extend_checksum(batch.stamp_deltas(), checksum);
   checksum = extend_checksum(batch.blocks().original_sizes(), checksum);
   checksum = extend_checksum(batch.blocks().stored_sizes(), checksum);
@@ -65,6 +67,46 @@ Status check_loss_batch(const pb::Batch& batch, size_t payload_size) {
                     writes.size(), kMaxExtentCount, batch.lengths_size(), payload_size);
 }
 
+// Merges the runs of extents with equal distances and lengths, if that halves their number. Every
+// shard receives the descriptor, and the rows of a grid then cost only their stamps.
+void merge_extent_runs(pb::Batch& batch) {
+  auto& deltas = *batch.mutable_offset_deltas();
+  auto& lengths = *batch.mutable_lengths();
+  const auto continues_run = [&](int index, int first) {
+    return deltas[index] == deltas[first] && lengths[index] == lengths[first];
+  };
+  int run_count = 1;
+  for (int index = 1; index < lengths.size(); ++index) {
+    if (!continues_run(index, index - 1)) ++run_count;
+  }
+  if (2 * run_count > lengths.size()) return;
+  auto& counts = *batch.mutable_repeat_counts();
+  for (int index = 0; index < lengths.size(); ++index) {
+    if (index == 0 || !continues_run(index, counts.size() - 1)) {
+      deltas[counts.size()] = deltas[index];
+      lengths[counts.size()] = lengths[index];
+      counts.Add(0);
+    }
+    ++counts[counts.size() - 1];
+  }
+  deltas.Truncate(run_count);
+  lengths.Truncate(run_count);
+}
+
+uint32_t get_repeat_count(const pb::Batch& batch, int run) {
+  return batch.repeat_counts().empty() ? 1 : batch.repeat_counts(run);
+}
+
+// True if the arrays describe one extent for each stamp.
+bool has_consistent_arrays(const pb::Batch& batch) {
+  const int run_count = batch.lengths_size();
+  const auto& counts = batch.repeat_counts();
+  if (batch.offset_deltas_size() != run_count) return false;
+  if (counts.empty()) return run_count == batch.stamp_deltas_size();
+  return counts.size() == run_count &&
+         std::accumulate(counts.begin(), counts.end(), int64_t{0}) == batch.stamp_deltas_size();
+}
+
 }  // namespace
 
 // Deltas use unsigned arithmetic, which wraps instead of overflowing.
@@ -81,6 +123,7 @@ pb::Batch encode_batch(BatchId id, std::span<const Extent> extents,
     batch.add_stamp_deltas(static_cast<uint64_t>(extent.stamp) - previous.stamp);
     previous = extent;
   }
+  merge_extent_runs(batch);
   batch.mutable_chunk_checksums()->Add(chunk_checksums.begin(), chunk_checksums.end());
   blocks.store_in(batch);
   batch.set_descriptor_checksum(compute_descriptor_checksum(batch));
@@ -116,6 +159,14 @@ Status check_fragment(const pb::Fragment& fragment) {
       kMaxTransferSize, fragment.row_checksums_size());
 }
 
+uint64_t sum_extent_lengths(const pb::Batch& batch) {
+  uint64_t total_length = 0;
+  for (int run = 0; run < batch.lengths_size(); ++run) {
+    total_length += uint64_t{batch.lengths(run)} * get_repeat_count(batch, run);
+  }
+  return total_length;
+}
+
 Result<std::vector<Extent>> decode_batch(const pb::Batch& batch, size_t payload_size) {
   if (batch.descriptor_checksum() != compute_descriptor_checksum(batch)) {
     return make_error(ErrorCode::kCorrupt, "batch descriptor checksum mismatch");
@@ -125,10 +176,9 @@ Result<std::vector<Extent>> decode_batch(const pb::Batch& batch, size_t payload_
     RETURN_IF_ERROR(check_loss_batch(batch, payload_size));
     return std::vector<Extent>();
   }
-  const int extent_count = batch.lengths_size();
+  const int extent_count = batch.stamp_deltas_size();
   if (extent_count == 0 || extent_count > static_cast<int>(kMaxExtentCount) ||
-      batch.offset_deltas_size() != extent_count || batch.stamp_deltas_size() != extent_count ||
-      payload_size > kMaxTransferSize ||
+      !has_consistent_arrays(batch) || payload_size > kMaxTransferSize ||
       batch.chunk_checksums_size() * kChecksumChunkSize !=
           round_up(payload_size, kChecksumChunkSize)) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -141,9 +191,10 @@ Result<std::vector<Extent>> decode_batch(const pb::Batch& batch, size_t payload_
   extents.reserve(extent_count);
   Extent extent;
   uint64_t total_length = 0;
-  for (int index = 0; index < extent_count; ++index) {
-    extent.offset += extent.length + static_cast<uint64_t>(batch.offset_deltas(index));
-    extent.length = batch.lengths(index);
+  for (int index = 0, run = -1, run_end = 0; index < extent_count; ++index) {
+    while (index == run_end) run_end += static_cast<int>(get_repeat_count(batch, ++run));
+    extent.offset += extent.length + static_cast<uint64_t>(batch.offset_deltas(run));
+    extent.length = batch.lengths(run);
     extent.stamp = static_cast<uint64_t>(extent.stamp) + batch.stamp_deltas(index);
     if (extent.length == 0 || extent.offset > kMaxFileSize - extent.length) {
       return make_error(ErrorCode::kInvalidArgument, "malformed batch: extent offset={}, length={}",

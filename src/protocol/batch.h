@@ -46,6 +46,9 @@ Status check_fragment(const pb::Fragment& fragment);
 // stored bytes (kInvalidArgument). Does not check the payload.
 Result<std::vector<Extent>> decode_batch(const pb::Batch& batch, size_t payload_size);
 
+// `batch` must be valid.
+uint64_t sum_extent_lengths(const pb::Batch& batch);
+
 // Returns the stored size of the whole batch, of which a payload of `payload_size` bytes may be a
 // fragment. The block table refers to it.
 inline size_t get_batch_size(const pb::Batch& batch, size_t payload_size) {

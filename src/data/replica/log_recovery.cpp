@@ -100,7 +100,7 @@ Task<> replay_groups(Storage& storage, std::vector<Group> groups, RecoveredRepli
   uint64_t item_count = 0;
   for (const Group& group : groups) {
     for (const pb::LogEntry& entry : group.descriptor.entries()) {
-      item_count += 1 + entry.batch().lengths_size() + entry.extents().lengths_size();
+      item_count += 1 + entry.batch().stamp_deltas_size() + entry.extents().lengths_size();
     }
   }
   const auto result = std::make_shared<RecoveredReplica>(std::move(replica));

@@ -25,7 +25,8 @@ std::vector<Extent> decode_extents(const pb::Batch& batch) {
     const auto geometry = FragmentGeometry::from_message(batch.fragment());
     return decode_batch(batch, geometry.get_fragment_size(batch.fragment().shard_index())).value();
   }
-  const auto& sizes = batch.has_blocks() ? batch.blocks().stored_sizes() : batch.lengths();
+  if (!batch.has_blocks()) return decode_batch(batch, sum_extent_lengths(batch)).value();
+  const auto& sizes = batch.blocks().stored_sizes();
   return decode_batch(batch, std::accumulate(sizes.begin(), sizes.end(), size_t{0})).value();
 }
 
