@@ -13,6 +13,8 @@ namespace {
 constexpr int kMaxUnheldConflictCount = 2;
 constexpr Duration kMinShardHoldDuration = 100ms;
 constexpr int kShardHoldToAttemptRatio = 4;
+// A larger fragment map is not worth parsing for each reply.
+constexpr size_t kMaxEarlyMapSize = 256;
 
 struct ShardReply {
   ServerId server_id = 0;
@@ -148,6 +150,30 @@ class ShardQuery {
     }
   }
 
+  // A small READ need not wait for the shards that have none of its bytes. Returns the replies with
+  // the map of the last one, if they hold all bytes that it describes.
+  [[nodiscard]] ShardReplies select_sufficient_replies(const ShardReplies& replies,
+                                                       ShardMask missing_shards) const {
+    const std::string& serialized_map = replies.back().get_map();
+    pb::FragmentMap map;
+    if (read_.byte_count >= FragmentGeometry{placement_->scheme}.get_row_size() ||
+        serialized_map.size() > kMaxEarlyMapSize || !map.ParseFromString(serialized_map)) {
+      return {};
+    }
+    std::optional<ShardMask> awaited_shards = find_span_shards(map, placement_->scheme);
+    if (!awaited_shards || (*awaited_shards & missing_shards) != 0) return {};
+    const auto has_equal_map = [&](const ShardReply& reply) {
+      return reply.get_map() == serialized_map;
+    };
+    for (const ShardReply& reply : replies) {
+      if (has_equal_map(reply)) *awaited_shards &= ~get_shard_bit(reply.shard_index);
+    }
+    ShardReplies selected;
+    if (*awaited_shards == 0)
+      std::ranges::copy_if(replies, std::back_inserter(selected), has_equal_map);
+    return selected;
+  }
+
   Task<> run_call(ReplicaPlacement replica, ShardMask missing_shards) {
     pb::Read::Request request = request_;
     request.set_missing_shard_mask(missing_shards);
@@ -174,6 +200,9 @@ class ShardQuery {
       if (calls.replies.size() >= get_data_count() &&
           ((calls.answered_shards | missing_shards) & data_shards) == data_shards) {
         outcome_ = std::move(calls.replies);
+      } else if (ShardReplies replies = select_sufficient_replies(calls.replies, missing_shards);
+                 !replies.empty()) {
+        outcome_ = std::move(replies);
       }
     }
     if (failed_servers_.erase(replica.server_id) > 0 || outcome_) changed_.notify_all();

@@ -169,6 +169,16 @@ void visit_shard_payload(const pb::FragmentMap& map, RedundancyScheme scheme,
   visit_spans(map, scheme, visit_own_part, [](size_t /*length*/) {});
 }
 
+std::optional<ShardMask> find_span_shards(const pb::FragmentMap& map, RedundancyScheme scheme) {
+  if (!check_spans(map)) return std::nullopt;
+  ShardMask shards = 0;
+  const auto add_shard = [&shards](uint32_t /*batch_index*/, const CellPart& part) {
+    shards |= get_shard_bit(part.shard_index);
+  };
+  visit_spans(map, scheme, add_shard, [](size_t /*length*/) {});
+  return shards;
+}
+
 Status join_shard_payloads(const pb::FragmentMap& map, RedundancyScheme scheme,
                            ShardMask answering_shards, RowCells payloads,
                            absl::FunctionRef<void(std::string_view)> write) {

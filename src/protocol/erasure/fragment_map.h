@@ -8,6 +8,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
+
 #include "protocol/erasure/row_codec.h"
 #include "protocol/fragment_map.pb.h"
 
@@ -52,6 +54,9 @@ std::vector<BatchRow> list_degraded_rows(const pb::FragmentMap& map, RedundancyS
 void visit_shard_payload(const pb::FragmentMap& map, RedundancyScheme scheme,
                          std::span<const BatchRow> degraded_rows, uint32_t shard_index,
                          absl::FunctionRef<void(uint32_t, const CellPart&)> visit);
+
+// Returns the data shards that hold bytes of the spans, or nullopt if `map` is malformed.
+std::optional<ShardMask> find_span_shards(const pb::FragmentMap& map, RedundancyScheme scheme);
 
 // Passes the first map.original_size() requested bytes to `write`, in order. `payloads` are by
 // shard index, and those of `answering_shards` count. All arguments may be arbitrary. Fails with

@@ -21,6 +21,7 @@ TEST_F(ShardReadScenario, ASmallReadIsOneCallToEachDataShardAndMovesOnlyItsBytes
   close_writer();
   const auto file = open_file(false);
   ASSERT_THAT(read_range(*file, {0, 1}), is_ok());
+  simulator.run_for(100ms);
   const auto shard_indexes = std::make_shared<std::multiset<uint32_t>>();
   const auto byte_count = std::make_shared<uint64_t>();
   cluster.get_monitor().observe_replies<pb::Read>(
@@ -29,8 +30,21 @@ TEST_F(ShardReadScenario, ASmallReadIsOneCallToEachDataShardAndMovesOnlyItsBytes
         *byte_count += get_total_size(payload);
       });
   EXPECT_TRUE(data::has_bytes(read_range(*file, {500000, 505000}), content.substr(500000, 5000)));
+  simulator.run_for(100ms);
   EXPECT_THAT(*shard_indexes, testing::ElementsAre(0, 1, 2, 3));
   EXPECT_EQ(*byte_count, 5000);
+  EXPECT_THAT(simulator.run_task(file->close()), is_ok());
+}
+
+TEST_F(ShardReadScenario, ASmallReadWaitsOnlyForTheShardsThatHaveItsBytes) {
+  commit_bytes(0, kMiB);
+  close_writer();
+  const auto file = open_file(false);
+  const std::array nodes = {&find_shard(0).get_node(), &find_shard(3).get_node(),
+                            &find_shard(4).get_node(), &find_shard(5).get_node()};
+  for (Node* node : nodes) node->set_paused(true);
+  EXPECT_TRUE(data::has_bytes(read_range(*file, {8000, 9000}), content.substr(8000, 1000)));
+  for (Node* node : nodes) node->set_paused(false);
   EXPECT_THAT(simulator.run_task(file->close()), is_ok());
 }
 
