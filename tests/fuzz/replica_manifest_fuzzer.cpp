@@ -26,7 +26,7 @@ void check_manifest(std::string_view bytes) {
   ManifestEncoder encoder;
   for (const StoredExtent& extent : *decoded->image.index) {
     const StoredPayload& payload = *extent.payload;
-    LEASEFS_CHECK(uint64_t{extent.payload_offset} + extent.length <= payload.get_original_size());
+    LEASEFS_CHECK(uint64_t{extent.payload_offset} + extent.length <= payload.get_described_size());
     LEASEFS_CHECK(payload.size <= payload.chunk_checksums.size() * kChecksumChunkSize);
     LEASEFS_CHECK(extent.is_lost() ||
                   (payload.position >= payload.segment->id.start &&
