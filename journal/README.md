@@ -70,6 +70,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [failure-stall](failure-stall.md) | Written files move after their last close | A drain adds nothing to a checkpoint |
 | [placement-rings](placement-rings.md) | Stripes computed from shared rings, four per server | A late hang adds 2.0 s in place of 6.1; a small file takes 0.8 kB, from 15 |
 | [erasure-coding-design](erasure-coding-design.md) | Each batch is split into k+m fragments; shards lie on shared groups; the first failure copies nothing | 1.25 bytes sent in place of 2 |
+| [fragment-format](fragment-format.md) | Rows of 4 KiB cells, which each shard frees alone; a read takes the replies with equal maps | Behind links, 8+2 is 1.56 to 1.65 times as fast as two mirrors |
 | [ten-million-files](ten-million-files.md) | A quarter of etcd's quota; paced listings; batches in `fsck` | 10 million files in 8.4 GB; `fsck` is about ten times as fast |
 | [capacity-weights](capacity-weights.md) | Equal shares until they would strand space | `df` is true with one large server |
 | [degraded-servers](degraded-servers.md) | Clients' reports count only with other evidence | No false alarm, from 628; a slow disk costs 2 s in place of 15 |
