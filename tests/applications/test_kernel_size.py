@@ -49,6 +49,20 @@ def test_late_reply_does_not_lower_the_size(cluster: Cluster, call: str) -> None
                     assert get_cached_size(descriptor) == size
 
 
+def test_shared_lookup_of_a_creating_open_does_not_lower_the_size(cluster: Cluster) -> None:
+    path, other_path = mount_twice(cluster)
+    with (open_descriptor(other_path) as other, open_descriptor(path) as descriptor,
+          repeat_on_busy_processor(lambda: os.close(os.open(path, os.O_WRONLY | os.O_CREAT)))):
+        for size in repeat_for(RACE_DURATION / 2):
+            if size % 3 == 2:
+                os.ftruncate(other, size + 1)
+                assert os.fstat(descriptor).st_size == size + 1
+            else:
+                os.pwrite(descriptor, b"x", size)
+            for _ in repeat_for(0.01):
+                assert get_cached_size(descriptor) == size + 1
+
+
 @pytest.mark.parametrize("launcher", [
     pytest.param((), id="traced"),
     pytest.param(NEW_PID_NAMESPACE, id="unidentified", marks=needs_root)])

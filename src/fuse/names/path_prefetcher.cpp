@@ -90,7 +90,9 @@ std::optional<Result<pb::Attributes>> PathPrefetcher::look_up_name(const Request
                                                                    FileId directory_id,
                                                                    std::string_view name) {
   std::shared_ptr<PrefetchedPath> path = request.get_prefetched_path();
-  if (!path || !is_next_lookup(*path, directory_id, name)) {
+  const bool is_next = path && is_next_lookup(*path, directory_id, name);
+  if (path) path->is_at_last_name = is_next && path->lookup_count + 1 == path->names.size();
+  if (!is_next) {
     // The path has entered the mount in another way, or has passed a symbolic link or "..".
     std::optional<PathCall> call = read_path_call(request.get_thread_id());
     if (!call) return std::nullopt;
@@ -104,7 +106,7 @@ std::optional<Result<pb::Attributes>> PathPrefetcher::look_up_name(const Request
   }
   const pb::Attributes* step = find_step(*path, ++path->lookup_count);
   store_path(request, path);
-  if (get_last_change(directory_id, name) > path->change_count) return std::nullopt;
+  if (has_entry_changed(directory_id, name, path->change_count)) return std::nullopt;
   if (step == nullptr) {
     if (!path->reply.is_missing()) return std::nullopt;
     return make_error(ErrorCode::kNotFound, "no such file or directory: \"{}\"", name);

@@ -27,6 +27,7 @@ struct PrefetchedPath {
   LocalTime step_time;        // Of the last request that it has answered.
   size_t lookup_count = 0;    // The names that the kernel has looked up.
   bool has_repeated_parent = false;
+  bool is_at_last_name = false;  // The current request is the LOOKUP of the last of `names`.
 };
 
 // A thread's PrefetchedPath is discarded at its first request that does not match the next step.
@@ -56,6 +57,11 @@ class PathPrefetcher {
   // Call it after this mount has changed an entry, and before the reply. An older answer would make
   // the kernel detach or move a directory.
   void record_change(FileId directory_id, std::string_view name);
+  // Counts those calls. Read it before a request, and pass it to has_entry_changed() later.
+  [[nodiscard]] uint64_t get_change_count() const { return change_count_; }
+  bool has_entry_changed(FileId directory_id, std::string_view name, uint64_t change_count) {
+    return get_last_change(directory_id, name) > change_count;
+  }
 
  private:
   std::shared_ptr<PrefetchedPath> fetch_path(const Request& request, FileId directory_id,

@@ -272,7 +272,7 @@ Status set_attributes(const Request& request, fuse_ino_t inode, struct stat* val
   request.get_file_system().nodes.update_attributes(inode, attributes);
   if ((fields & FUSE_SET_ATTR_MODE) != 0) request.get_file_system().acl_cache.record_change();
   if (!finish_size_overwrite(request, attributes)) return {};
-  if (open_inode) open_inode->reported_change_count = attributes.change_count();
+  if (open_inode) open_inode->record_reported_change_count(attributes.change_count());
   return reply_attributes(request, make_entry(attributes));
 }
 

@@ -66,7 +66,8 @@ Result<pb::Attributes> resolve_name(const Request& request, fuse_ino_t parent, c
     return fetch_attributes(request, hold_regular_file(request, location));
   }
   auto prefetched = file_system.path_prefetcher.look_up_name(request, get_file_id(parent), name);
-  return prefetched ? std::move(*prefetched) : fetch_attributes(request, location);
+  return prefetched ? std::move(*prefetched)
+                    : file_system.locked_lookups.look_up_name(request, get_file_id(parent), name);
 }
 
 // See inode_barrier.h.

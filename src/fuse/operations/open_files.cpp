@@ -11,6 +11,14 @@ constexpr size_t kMaxUnreportedErrorCount = 65536;
 
 }  // namespace
 
+void OpenInode::record_reported_change_count(uint64_t change_count) {
+  reported_change_count = change_count;
+  for (uint64_t previous = max_reported_change_count;
+       previous < change_count &&
+       !max_reported_change_count.compare_exchange_weak(previous, change_count);) {
+  }
+}
+
 FuseHandle& OpenFiles::add_handle(std::shared_ptr<client::File> file, FileId file_id,
                                   bool is_writable, std::optional<uint64_t> size) {
   const auto handle = std::make_shared<FuseHandle>();
@@ -19,6 +27,7 @@ FuseHandle& OpenFiles::add_handle(std::shared_ptr<client::File> file, FileId fil
   handle->is_writable = is_writable;
   const MutexLock lock(mutex_);
   Entry& entry = entries_[file_id];
+  if (entry.handles.empty()) entry.inode->open_time = std::chrono::steady_clock::now();
   if (size) {
     log_event({.file_id = file_id, .size = size});
     entry.inode->kernel_size.add_candidate(*size);
@@ -117,7 +126,7 @@ void OpenFiles::record_reported_size(const pb::Attributes& attributes, LocalTime
   if (inode == nullptr) return;
   inode->kernel_size.add_candidate(attributes.size(), fetch_time);
   // The caller may go on to read up to the size that it is told.
-  inode->reported_change_count = attributes.change_count();
+  inode->record_reported_change_count(attributes.change_count());
 }
 
 void OpenFiles::record_candidate(FileId file_id, uint64_t size) {

@@ -46,7 +46,12 @@ struct OpenInode {
   std::atomic<bool> may_be_modified = false;
   // Of the attributes that the kernel received last.
   std::atomic<uint64_t> reported_change_count = 0;
+  // The highest one since `open_time`.
+  std::atomic<uint64_t> max_reported_change_count = 0;
+  LocalTime open_time;
 
+  // Call it before the kernel receives attributes with `change_count`.
+  void record_reported_change_count(uint64_t change_count);
   [[nodiscard]] bool may_allow_stores() const { return needs_page_digests && writer_count > 0; }
   [[nodiscard]] bool may_have_stores() const { return has_cached_pages && may_allow_stores(); }
 };

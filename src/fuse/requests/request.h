@@ -15,6 +15,7 @@
 #include "fuse/names/access_proofs.h"
 #include "fuse/names/acl_cache.h"
 #include "fuse/names/directory_lookups.h"
+#include "fuse/names/locked_lookups.h"
 #include "fuse/names/node_table.h"
 #include "fuse/names/path_prefetcher.h"
 #include "fuse/names/stale_retries.h"
@@ -56,6 +57,7 @@ struct FileSystem {
   NextRequestCache<CachedLookup> lookup_cache{1s};
   AclCache acl_cache;
   DirectoryLookups directory_lookups;
+  LockedLookups locked_lookups;
   JobCache job_cache{context.get_runtime()};
   ResizeTracker resize_tracker;
   StaleRetries stale_retries{context.get_runtime()};
