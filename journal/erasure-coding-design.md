@@ -4,7 +4,7 @@
 
 With two mirrors a checkpoint sends twice its size, and the servers' links set the stall. At 200 servers
 most pairs of failures lose data. 8+2 sends 1.25 times the size, so the limit of the gain is 1.6.
-The numbers below are
+[fragment-format](fragment-format.md) has the data side and the measured stalls. The numbers below are
 computed, unless they are called measured.
 
 ## What is encoded together
@@ -75,8 +75,8 @@ one shard had failed and was retired without a replacement, then two servers wen
 counted as the eighth source although it lacked the later batches, the rebuilds skipped those, and the two
 servers' shards were removed. Now every rebuild with fewer than k complete sources keeps the holders.
 
-One case remains. If such a rebuild was of a reinstated shard, and the MDS fails over before the absent
-servers return, the new term does not know. With more than m shards absent, an uncommitted write can then fail.
+That knowledge is not journaled. A new term presumes it for each written stripe that has had a new replica
+and has one that is not in sync.
 
 ## Checks
 
