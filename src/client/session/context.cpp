@@ -49,15 +49,16 @@ std::optional<std::string> find_violation(const ClientConfig& config, bool has_k
 
 }  // namespace
 
-Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
+Result<ClientConfig> load_client_config(const std::filesystem::path& path, ClientConfig config) {
   if (path.empty()) {
     const char* default_path = std::getenv("LEASEFS_CONFIG");
-    if (default_path != nullptr && *default_path != '\0') return load_client_config(default_path);
+    if (default_path != nullptr && *default_path != '\0') {
+      return load_client_config(default_path, std::move(config));
+    }
     return make_error(ErrorCode::kInvalidArgument,
                       "no client configuration file was given and LEASEFS_CONFIG is not set");
   }
   ASSIGN_OR_RETURN(ConfigFile file, ConfigFile::load(path));
-  ClientConfig config;
   std::error_code error;
   config.path = std::filesystem::absolute(path, error);
   std::filesystem::path key_path;

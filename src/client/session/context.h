@@ -29,8 +29,10 @@ struct ClientConfig {
   uint64_t mount_cache_bytes = 256 * kMiB;  // A mount's SessionOptions::data_cache_bytes.
 };
 
-// An empty `path` selects the file that LEASEFS_CONFIG names.
-Result<ClientConfig> load_client_config(const std::filesystem::path& path);
+// An empty `path` selects the file that LEASEFS_CONFIG names. Settings that the file lacks keep
+// their values in `config`.
+Result<ClientConfig> load_client_config(const std::filesystem::path& path,
+                                        ClientConfig config = {});
 
 // Thread-safe. Release Sessions and Files with release(), and before the Context.
 class Context {

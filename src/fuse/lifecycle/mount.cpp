@@ -7,6 +7,7 @@
 
 #include <thread>
 
+#include "common/host.h"
 #include "fuse/intercept/regions.h"
 #include "fuse/intercept/shared_memory.h"
 #include "fuse/lifecycle/mount_point.h"
@@ -155,7 +156,10 @@ Status select_subdirectory(FileSystem& file_system, const std::string& path) {
 }  // namespace
 
 Status run_mount(const MountOptions& options, const std::function<void()>& on_mounted) {
-  ASSIGN_OR_RETURN(auto config, client::load_client_config(options.config_path));
+  // One thread sends about 2.5 GB/s to two mirrors, and a mount serves all ranks of its machine.
+  const size_t io_thread_count = std::clamp<size_t>(get_usable_core_count() / 2, 2, 8);
+  ASSIGN_OR_RETURN(auto config, client::load_client_config(options.config_path,
+                                                           {.io_thread_count = io_thread_count}));
   ASSIGN_OR_RETURN(const KernelLimits kernel_limits, read_kernel_limits());
   MountOptions resolved_options = options;  // The daemon leaves its working directory.
   ASSIGN_OR_RETURN(resolved_options.mount_point, resolve_mount_point(options.mount_point));
