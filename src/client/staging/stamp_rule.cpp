@@ -90,7 +90,8 @@ DrainStamps StampRule::assign_stamps(std::span<StagedRecord> records) {
   ClusterTime last_ordinary = 0;
   ClusterTime last_leased = 0;
   LocalTime last_time = clock_.start;
-  int64_t waiting_call_count = 0;
+  const auto call_count = static_cast<int64_t>(records.size());
+  int64_t leased_call_count = 0;
   while (!records.empty()) {
     TimeInterval stamps = get_valid_stamps(records[0], now);
     const bool is_leased = records[0].is_leased;
@@ -109,7 +110,7 @@ DrainStamps StampRule::assign_stamps(std::span<StagedRecord> records) {
     first = std::min(first, stamps.earliest);
     ClusterTime& last = is_leased ? last_leased : last_ordinary;
     last = std::max(last, stamps.earliest);
-    waiting_call_count += is_leased ? 0 : static_cast<int64_t>(count);
+    leased_call_count += is_leased ? static_cast<int64_t>(count) : 0;
     records = records.subspan(count);
   }
   ++drain_count_;
@@ -119,9 +120,9 @@ DrainStamps StampRule::assign_stamps(std::span<StagedRecord> records) {
   layout_->record_stamp(last_leased, /*binds_leased_stamps=*/true);
   StampClock& clock = layout_->get_lease()->get_clock();
   clock.record_stamp({clock_.term, clock_.floor});
-  if (!is_only_writer_ && waiting_call_count > 0) {
-    clock.account_for_wait(now, Duration(ordinary_wait_.delay), waiting_call_count);
-  }
+  // Only waits keep the clock probed. Leased calls wait once drift has used up their margin.
+  clock.account_for_wait(now, Duration(ordinary_wait_.delay), call_count - leased_call_count);
+  clock.account_for_wait(now, Duration(leased_wait_.delay), leased_call_count);
 
   const ClusterTime return_stamp =
       std::max(last_leased, last_ordinary == 0 ? 0 : last_ordinary + file_margin_);

@@ -156,6 +156,7 @@ Task<Status> StampClock::verify_stamps(uint64_t probe_number, uint64_t violation
 }
 
 void StampClock::account_for_wait(LocalTime now, Duration delay, int64_t call_count) {
+  if (call_count == 0 || delay <= 0s) return;
   const Duration drift = get_max_drift(now - link_.get_last_sample_time());
   // A probe removes the drift, and sometimes has a shorter round trip than the best one so far.
   avoidable_wait_ += call_count * std::min(delay, 2 * drift + delay / 8);
