@@ -99,6 +99,9 @@ class ReplicaTracker {
   TaskScope scope_;
 };
 
+// Only a new incarnation can have an empty or old disk. Incarnations and layout ids come from one
+// counter.
+bool has_restarted_under_writer(const State& state, const File& file, ServerId server_id);
 // Returns the replica of `stripe` on `server_id`, or null.
 const ReplicaPlacement* find_replica(const StripePlacement& stripe, ServerId server_id);
 void add_state_change(stored::Record& record, FileId file_id, uint32_t stripe, ServerId server_id,
