@@ -16,10 +16,14 @@ bool is_unchanged(const OpenResult& opened) {
          current->change_count() == layout.get_view().get_change_count();
 }
 
+bool is_writable(const OpenResult& opened) {
+  return opened.use.get_shared()->get_handle()->is_writable();
+}
+
 bool can_serve(const OpenResult& opened, const pb::Open::Request& request) {
   const SharedHandle& shared = *opened.use.get_shared();
-  return shared.get_handle()->is_writable() ? request.write() && shared.may_join(request, {})
-                                            : is_read_only(request);
+  return is_writable(opened) ? request.write() && shared.may_join(request, {})
+                             : is_read_only(request);
 }
 
 }  // namespace
@@ -27,11 +31,14 @@ bool can_serve(const OpenResult& opened, const pb::Open::Request& request) {
 void IdleHandles::add_handle(OpenResult opened, const pb::Credentials& credentials) {
   const Layout& layout = opened.get_layout();
   const std::tuple key(layout.get_file_id(), layout.get_id(), ++added_count_);
-  const Duration timeout =
-      opened.use.get_shared()->get_handle()->is_writable() ? kWritableTimeout : kTimeout;
+  const Duration timeout = is_writable(opened) ? kWritableTimeout : kTimeout;
   entries_.emplace(
       key, Entry{std::move(opened), credentials.SerializeAsString(),
                  Timer(runtime_, timeout, [this, key] { entries_.erase(std::tuple(key)); })});
+}
+
+void IdleHandles::close_writable_handles() {
+  std::erase_if(entries_, [](const auto& entry) { return is_writable(entry.second.opened); });
 }
 
 bool IdleHandles::has_handle(FileId file_id) const {

@@ -55,6 +55,7 @@ Task<> SessionState::delay_failure() {
 }
 
 Task<Status> SessionState::disconnect() {
+  idle_handles_.close_writable_handles();  // The end of the lease would count them as lost.
   while (running_close_count_ > 0) co_await close_finished_.wait();
   co_await lost_write_recorder_.wait_until_recorded();
   is_disconnected_ = true;

@@ -74,6 +74,7 @@ TEST_F(SharedWriterScenario, ConcurrentOpensShareRequestsAndOneLayout) {
   ClientMachine& machine = connect_client().machine;
   const auto open_count = count_requests<pb::Open>();
   std::vector<Task<Status>> opens;
+  opens.reserve(kRankCount);
   for (size_t rank = 0; rank < kRankCount; ++rank) {
     opens.push_back(open_file(descriptors.emplace_back(Client{machine})));
   }
@@ -84,6 +85,7 @@ TEST_F(SharedWriterScenario, ConcurrentOpensShareRequestsAndOneLayout) {
 
 TEST_F(SharedWriterScenario, RanksThatFinishAtDifferentTimesShareCommits) {
   std::vector<Task<Status>> ranks;
+  ranks.reserve(kRankCount);
   for (size_t rank = 0; rank < kRankCount; ++rank) {
     ranks.push_back(write_and_close(add_descriptor(), rank * 200, 60 + rank));
   }
@@ -292,6 +294,13 @@ TEST_F(SharedWriterScenario, OpenTakesTheLayoutOfItsLookup) {
   EXPECT_EQ(get_status().layout_count(), 2);
   for (const auto& file : files) EXPECT_THAT(run_task(file->close()), is_ok());
   EXPECT_EQ(get_status().layout_count(), 1);
+}
+
+TEST_F(SharedWriterScenario, UnusedLayoutOfALookupClosesBeforeADisconnect) {
+  client::Session& session = *connect_client().machine.get_session();
+  ASSERT_NE(open_path(session).layout().layout_id(), 0);
+  ASSERT_THAT(run_task(session.disconnect()), is_ok());
+  EXPECT_FALSE(get_attributes().may_be_incomplete());
 }
 
 TEST_F(SharedWriterScenario, UnusedLayoutOfALookupClosesCleanly) {
