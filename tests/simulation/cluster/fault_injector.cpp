@@ -37,6 +37,8 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, FaultOptions 
     unreliable_machines_.push_back(&draw_data_machine());
   }
   cluster.get_network().add_send_observer(std::bind_front(&FaultInjector::check_trigger, this));
+  cluster.get_monitor().observe_layouts(
+      [this](const pb::Layout& layout) { opened_file_ids_.insert(layout.file_id()); });
   cluster.get_simulator().set_fault_point_observer(
       std::bind_front(&FaultInjector::check_fault_point, this));
 #define FAULT(name)             \
@@ -173,11 +175,14 @@ Task<bool> FaultInjector::may_destroy_data(const DataMachine& machine) {
     return replica.is_in_sync() &&
            std::ranges::count(unreliable_machines_, server->name(), &Machine::get_name) == 0;
   };
-  for (const std::string& path : workload_.list_paths()) {
+  for (const FileId file_id : std::set(opened_file_ids_)) {
     pb::DescribeLayout::Request request;
-    *request.mutable_location() = client::make_location(path);
+    request.mutable_location()->set_base_id(file_id);
     const auto layout = co_await cluster_.call_as_operator<pb::DescribeLayout>(request, 1s);
-    if (has_error(layout, ErrorCode::kNotFound)) continue;
+    if (has_error(layout, ErrorCode::kNotFound) || has_error(layout, ErrorCode::kStaleFile)) {
+      opened_file_ids_.erase(file_id);
+      continue;
+    }
     if (!layout) co_return false;
     const Placement placement = decode_placement(layout->placement()).value();
     for (const StripePlacement& stripe : placement.stripes) {

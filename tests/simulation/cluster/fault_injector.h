@@ -111,6 +111,7 @@ class FaultInjector {
   Random& random_;
   Node& node_;
   std::vector<DataMachine*> unreliable_machines_;
+  std::set<FileId> opened_file_ids_;  // Such a file may have lost its name.
   std::optional<Trigger> trigger_;
   std::map<std::string, uint64_t> fault_point_counts_;
   std::vector<const Node*> preferred_nodes_;

@@ -122,12 +122,6 @@ Task<Status> Workload::accept_losses(Cluster& cluster) {
   co_return {};
 }
 
-std::vector<std::string> Workload::list_paths() const {
-  std::vector<std::string> paths;
-  for (const auto& [path, history] : recorder_.get_histories()) paths.push_back(path);
-  return paths;
-}
-
 std::string Workload::draw_path() {
   return random_.draw_element(recorder_.get_histories()).first;
 }

@@ -48,7 +48,6 @@ class Workload {
   // Reads parts of each file, which may be incomplete, and then clears its mark.
   Task<Status> accept_losses(Cluster& cluster);
 
-  [[nodiscard]] std::vector<std::string> list_paths() const;
   std::string draw_path();
   ByteRange draw_range();
 
