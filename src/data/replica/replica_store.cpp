@@ -101,27 +101,38 @@ void ReplicaStore::register_lost_extents() {
   if (index_->has_lost_extents()) corrupt_chunks_.insert(StoredPayload::kLostPosition);
 }
 
-Future<Status> ReplicaStore::append_batch(PreparedBatch batch) {
-  auto& promises = appending_batches_[batch.stored->id];
-  Future<Status> future = promises.emplace_back(storage_.get_runtime()).get_future();
-  if (promises.size() > 1) return future;
+void ReplicaStore::append_batch(PreparedBatch batch, AppendCallback on_end) {
+  AppendingBatch& appending = appending_batches_[batch.stored->id];
+  appending.callbacks.push_back(std::move(on_end));
+  if (appending.stored) return;
+  appending.location = std::move(batch.location);
+  appending.stored = std::move(batch.stored);
   ++entry_count_;
   log_.append(std::move(batch.entry),
-              [this, location = std::move(batch.location),
-               stored = std::move(batch.stored)](Result<LogLocation> appended) {
-                Status status;
-                if (appended) {
-                  location->position = appended->position;
-                  location->segment = std::move(appended->segment);
-                  extent_count_ += stored->extents.size();
-                  state_.add_batch(stored);
-                } else {
-                  status = tl::unexpected(appended.error());
-                }
-                const auto waiters = appending_batches_.extract(stored->id);
-                for (const Promise<Status>& promise : waiters.mapped()) promise.set_value(status);
+              [this, &id = appending.stored->id](Result<LogLocation> location) {
+                finish_append(id, std::move(location));
               });
-  return future;
+}
+
+Future<Status> ReplicaStore::append_batch(pb::Batch batch, std::vector<Extent> extents,
+                                          Buffer payload) {
+  const Promise<Status> promise(storage_.get_runtime());
+  append_batch({std::move(batch), std::move(extents), std::move(payload)},
+               [promise](Status status) { promise.set_value(std::move(status)); });
+  return promise.get_future();
+}
+
+void ReplicaStore::finish_append(BatchId id, Result<LogLocation> location) {
+  auto node = appending_batches_.extract(id);
+  AppendingBatch& batch = node.mapped();
+  if (location) {
+    batch.location->position = location->position;
+    batch.location->segment = std::move(location->segment);
+    extent_count_ += batch.stored->extents.size();
+    state_.add_batch(std::move(batch.stored));
+  }
+  for (AppendCallback& callback : batch.callbacks)
+    callback(location ? Status() : tl::unexpected(location.error()));
 }
 
 Task<Result<StoredExtents>> ReplicaStore::append_extents(StoredExtents extents,

@@ -38,10 +38,11 @@ class ReplicaStore {
 
   // If the batch is being appended already, as by a client and a copy at once, both calls share
   // that append.
-  Future<Status> append_batch(PreparedBatch batch);
-  Future<Status> append_batch(pb::Batch batch, std::vector<Extent> extents, Buffer payload) {
-    return append_batch({std::move(batch), std::move(extents), std::move(payload)});
-  }
+  // `on_end` must not use the store.
+  using AppendCallback = absl::AnyInvocable<void(Status)>;
+  void append_batch(PreparedBatch batch, AppendCallback on_end);
+  // The parameters are those of PreparedBatch.
+  Future<Status> append_batch(pb::Batch batch, std::vector<Extent> extents, Buffer payload);
   // Stores `data`, the concatenation of ascending `extents`, and returns the extents with their new
   // location. Data with pieces is stored compressed, and gives kCorrupt if they are malformed. They
   // become visible through install_image() or relocate_extents().
@@ -159,6 +160,18 @@ class ReplicaStore {
   [[nodiscard]] uint64_t estimate_memory_bytes() const;
 
  private:
+  struct BatchIdHash {
+    size_t operator()(BatchId id) const {
+      return absl::HashOf(id.layout_id, id.transaction, id.sequence);
+    }
+  };
+  struct AppendingBatch {
+    std::shared_ptr<StoredPayload> location;
+    BatchPointer stored;
+    absl::InlinedVector<AppendCallback, 1> callbacks;
+  };
+
+  void finish_append(BatchId id, Result<LogLocation> location);
   // The outcome of the last measure_segments().
   struct Measurement {
     uint64_t version = 0;
@@ -205,7 +218,7 @@ class ReplicaStore {
   bool has_unreadable_chunks_ = false;
   bool has_new_damage_;
   bool needs_verification_;
-  absl::btree_map<BatchId, absl::InlinedVector<Promise<Status>, 1>> appending_batches_;
+  absl::flat_hash_map<BatchId, AppendingBatch, BatchIdHash> appending_batches_;
   Semaphore index_mutex_;
   Semaphore manifest_mutex_;
   Condition records_flushed_;

@@ -5,7 +5,8 @@
 
 namespace leasefs::data {
 
-DiskStore::RunningWrite::RunningWrite(DiskStore& disk, ReplicaKey key, const pb::Ticket& ticket,
+DiskStore::RunningWrite::RunningWrite(DiskStore& disk, ReplicaKey key,
+                                      std::shared_ptr<Admission::WriteGuard> guard,
                                       rpc::Channel& channel, uint64_t byte_count,
                                       AbandonCallback on_abandon)
     : disk_(disk),
@@ -13,7 +14,7 @@ DiskStore::RunningWrite::RunningWrite(DiskStore& disk, ReplicaKey key, const pb:
       byte_count_(byte_count),
       on_abandon_(std::move(on_abandon)),
       start_time_(disk.context_.runtime.get_time()),
-      guard_(std::in_place, disk.context_.shared.admission, ticket),
+      guard_(std::move(guard)),
       position_(disk.running_writes_.insert(disk.running_writes_.end(), this)) {
   disk.context_.write_load.start_write(channel, byte_count);
 }

@@ -1,51 +1,16 @@
 #include "data/service/write_service.h"
 
-#include "data/index/index_limits.h"
-#include "data/replica/reclaimer.h"
+#include "data/service/part_writer.h"
 #include "data/service/request_checks.h"
 
 namespace leasefs::data {
 namespace {
 
-Task<Status> store_batch(DiskContext& disk, Replica& replica, const pb::Ticket& ticket,
-                         DecodedWrite::Part& part) {
-  CO_RETURN_IF_ERROR(check_total_index_memory(disk, replica, true));
-  const EncodedEntry& entry = part.batch->entry;
-  if (part.blocks_to_verify) {
-    CO_RETURN_IF_ERROR(
-        co_await verify_blocks(disk.storage, entry.get_payload(), *part.blocks_to_verify));
-  }
-  CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica.load_store());
-  const BatchId id = part.batch->stored->id;
-  if (!check_index_size(disk, *store) && !store->has_batch(id)) {
-    // Overwritten extents count until the index is built.
-    std::ignore = co_await store->capture_image();
-    CO_RETURN_IF_ERROR(check_index_size(disk, *store));
-  }
-  CO_RETURN_IF_ERROR(check_record_fences(ticket, *store));
-  if (store->has_batch(id)) co_return Status();
-  CO_RETURN_IF_ERROR(disk.storage.check_space(entry.payload_size()));
-  co_return co_await store->append_batch(std::move(*part.batch));
+Task<> keep_until_appended(std::shared_ptr<PartWriter> writer) {
+  co_await writer->wait_for_appends();
 }
 
 }  // namespace
-
-// A part's task outlives the reply if its disk has stalled.
-struct WriteService::PartTracker {
-  void finish_part(size_t part_index, Status status) {
-    write->parts[part_index].status = std::move(status);
-    release_count();
-  }
-  void release_count() {
-    if (--running_count == 0) finished.set_value(true);
-  }
-
-  std::shared_ptr<DecodedWrite> write;
-  Promise<bool> finished;
-  size_t running_count = 1;  // Includes the task that starts the parts.
-  uint64_t stored_bytes = 0;
-  uint64_t original_bytes = 0;
-};
 
 WriteService::WriteService(SharedContext& server, DiskRouter& router,
                            ExpiryVerifier& expiry_verifier, rpc::Dispatcher& dispatcher)
@@ -170,47 +135,10 @@ WriteService::TimeBounds WriteService::request_times(const DecodedWrite& write,
   return time_bounds;
 }
 
-// Every part counts as running before the first suspension, so no fence comes between the admission
-// and that.
 Task<> WriteService::store_parts(std::shared_ptr<DecodedWrite> write, rpc::Channel& channel) {
-  const LocalTime start_time = server_.runtime.get_time();
-  const auto tracker = std::make_shared<PartTracker>(write, Promise<bool>(server_.runtime));
-  for (size_t index = 0; index < write->parts.size(); ++index) {
-    DecodedWrite::Part& part = write->parts[index];
-    if (!part.status) continue;
-    Result<RoutedReplica> target = router_.find_or_add_replica(part.key);
-    part.status = target ? target->disk->admit_write(part.key) : tl::unexpected(target.error());
-    if (!part.status) continue;
-    ++tracker->running_count;
-    scope_.spawn(store_part(tracker, index, std::move(*target), channel));
-  }
-  if (write->parts.size() > 1) server_.runtime.reach_fault_point("write_parts_started");
-  tracker->release_count();
-  co_await tracker->finished.get_future();
-  if (tracker->stored_bytes == 0) co_return;
-  server_.metrics.written_bytes.Increment(tracker->stored_bytes);
-  server_.metrics.original_written_bytes.Increment(tracker->original_bytes);
-  server_.metrics.write_seconds.Observe(
-      convert_to_seconds(server_.runtime.get_time() - start_time));
-}
-
-Task<> WriteService::store_part(std::shared_ptr<PartTracker> tracker, size_t part_index,
-                                RoutedReplica target, rpc::Channel& channel) {
-  DecodedWrite::Part& part = tracker->write->parts[part_index];
-  const pb::Ticket& ticket = *tracker->write->tickets[part.ticket_index];
-  const uint64_t byte_count = part.batch->entry.payload_size();
-  DiskContext& disk = target.disk->get_context();
-  DiskStore::RunningWrite write(*target.disk, part.key, ticket, channel, byte_count,
-                                [&tracker = *tracker, part_index](Status status) {
-                                  tracker.finish_part(part_index, std::move(status));
-                                });
-  Status status = co_await store_batch(disk, *target.replica, ticket, part);
-  if (!write.finish_write()) co_return;
-  if (status) {
-    tracker->stored_bytes += byte_count;
-    tracker->original_bytes += part.original_size;
-  }
-  tracker->finish_part(part_index, postpone_full_disk(disk, std::move(status)));
+  auto writer = std::make_shared<PartWriter>(server_, std::move(write));
+  co_await writer->store_parts(router_, channel);
+  if (writer->has_running_appends()) scope_.spawn(keep_until_appended(std::move(writer)));
 }
 
 Task<> WriteService::verify_expiries(DecodedWrite& write, TimeBounds time_bounds) {

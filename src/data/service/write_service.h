@@ -9,8 +9,7 @@
 
 namespace leasefs::data {
 
-// A WRITE has one admission per ticket, one clock query per term and one reply. Its parts are
-// stored concurrently, and a stalled disk fails only its own.
+// A WRITE has one admission per ticket, one clock query per term and one reply.
 class WriteService {
  public:
   WriteService(SharedContext& server, DiskRouter& router, ExpiryVerifier& expiry_verifier,
@@ -19,7 +18,6 @@ class WriteService {
  private:
   template <typename M>
   using Outcome = Task<Result<rpc::Response<M>>>;
-  struct PartTracker;
   using TimeBounds = std::map<uint64_t, Future<ExpiryVerifier::TimeBound>>;  // By term.
 
   Outcome<pb::Reserve> handle_reserve(rpc::Call<pb::Reserve> call);
@@ -34,8 +32,6 @@ class WriteService {
   Task<Status> wait_for_update(ReplicaKey key, uint64_t epoch);
   TimeBounds request_times(const DecodedWrite& write, Duration max_delay);
   Task<> store_parts(std::shared_ptr<DecodedWrite> write, rpc::Channel& channel);
-  Task<> store_part(std::shared_ptr<PartTracker> tracker, size_t part_index, RoutedReplica target,
-                    rpc::Channel& channel);
   // Fails the parts whose tickets had expired at those times.
   Task<> verify_expiries(DecodedWrite& write, TimeBounds time_bounds);
   Task<Status> verify_expiry(DecodedWrite& write, size_t ticket_index,
