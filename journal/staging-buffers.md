@@ -54,3 +54,53 @@ The next caller that finds its buffer revoked has all buffers authorized again.
 by itself whether the record is leased, and computes checksums from its copy of the payload. It charges space from the drained records, not from the
 credits. A process that overwrites the credits or skips its wait can misorder writes only in a file that it may write anyway, and exceed the grant by at
 most its ring.
+
+**Stamp leases of many ranks.** Each ring has its own pattern detector, and one request serves them all. Joining equal, adjacent and stacked patterns turns the
+128 of a mount's tiles or records into one, so the metadata server's index does not grow with the ranks. A leased stamp used to exceed every earlier stamp of
+its layout, so one rank's ordinary call would have made all others wait. It now exceeds only the leased ones. An ordinary call that has returned lies a margin
+in the past anyway, and even and odd stamps keep a running one from a tie.
+
+**Memory.** Rings have 64 KiB to 1 MiB, and together at most half of `write_buffer`. A call that gets none takes the old path. A revocation drains whether or not
+the write buffer has room, so a new authorization waits for room; otherwise a loop of `stat` calls would lift the limit.
+
+## Merging neighbouring rows
+
+Records per extent, counted in the drains of one mount on 6 loaded cores, so the ranks ran far apart:
+
+| Rows of 3,992 B | Adjacent in a drain | Given one stamp |
+| --- | --- | --- |
+| Only writer: strided, 128 ranks | 2.7 to 2.9 | All of those |
+| Only writer: tiles, 4 to a line, 128 ranks; 32 ranks | 2.0 to 3.7; 1.1 to 1.3 | All of those |
+| Two mounts under stamp leases, margins of 0.2 to 0.4 ms: tiles or strided | 1.3 to 2.0 | 1.0 |
+| One sequential writer under a stamp lease, margins of 0.2 to 0.4 ms | 110 to 130 | 2 to 100 |
+
+**So the rows of different ranks are hardly merged once a file has several mounts.** They only lie next to each other in the payload. Another client may write
+leased bytes at any time and merely waits for the margin, so a merged stamp is right only for calls that are less than the margin apart. In the simulator, where
+ranks take turns behind a round trip of 2 ms, each line becomes one extent.
+
+| Not built | Why |
+| --- | --- |
+| A margin of 20 ms | Every unleased call waits that long: the first rows of each variable, and all of HDF5's metadata writes |
+| Leases that exclude other writers | An unleased call would have to ask the metadata server whether its bytes are leased, and every rank starts with such calls |
+| An index entry for a run of adjacent rows, with their stamps kept in the log | It needs no bound on time, and is the way forward. The data server would read the stamps only when another extent overlaps the run |
+
+## The unstructured mesh
+
+A call on bytes that its client has not leased cannot return sooner than the clock's uncertainty. If it did, an execution in which A's write precedes B's and one in
+which B's precedes A's would look the same to every node. A rank's first pass over a mesh cannot be predicted, so nothing can be leased. What remains is to pay that wait
+once and in parallel:
+
+- The wait holds no thread and no lock, so the ranks of a mount overlap theirs.
+- Pieces match a stride now and then by chance. One such lease raised the file's margin, and tripled everyone's wait for 2 s. After 16 unpredicted calls, a rank now
+  needs 16 matches in a row.
+
+One rank still makes only about one call per round trip. E3SM repeats one decomposition for hundreds of variables, so a lease on a learned list of pieces would remove
+the wait from the second variable on. The metadata server would have to index millions of pieces, and that was not built.
+
+## Wrong guesses
+
+- That the position alone may decide which of two overlapping records survives. A call can stop between reading the clock and taking its position, and its stamp would
+  then lose to a write that the overwritten record outranks. The survivor takes the later time.
+- That only ordinary calls need to report their waits. Waits are what keeps the clock probed, so drift used up the margin of leased calls, and four processes spent a quarter
+  of their CPU time waiting.
+- That the stripe geometry could live in the shared credits. Another process could have caused a division by zero in the daemon.

@@ -44,7 +44,9 @@ Task<std::shared_ptr<StagingBuffer>> Stager::authorize_buffer(WriteStream& strea
                                                               const StagingRequest& request) {
   const size_t length = request.range.end - request.range.offset;
   while (true) {
-    if (rule_ && rule_->is_outdated()) revoke_authorization();
+    // A new authorization recovers the credit that failed calls have taken.
+    if (rule_ && (rule_->is_outdated() || !loan_->has_credit(request.range)))
+      revoke_authorization();
     if (!target_.may_stage()) co_return nullptr;
     const Source* source = attach_source(stream, request);
     if (source == nullptr) co_return nullptr;
@@ -63,8 +65,7 @@ Task<std::shared_ptr<StagingBuffer>> Stager::authorize_buffer(WriteStream& strea
       break;
     }
   }
-  if (rule_ && !loan_->has_credit(request.range)) revoke_authorization();
-  if (!target_.may_stage() || (!rule_ && !begin_authorization())) co_return nullptr;
+  if (!rule_ && !begin_authorization()) co_return nullptr;
   Source* source = find_source(stream, request.lane_index);
   if (source == nullptr) co_return nullptr;
   if (!source->buffer->is_authorized()) authorize_source(*source);
@@ -99,12 +100,11 @@ Stager::Source* Stager::attach_source(WriteStream& stream, const StagingRequest&
   }
   auto [header, ring] = allocate_ring(size, request);
   if (ring.empty()) return nullptr;
-  auto buffer =
-      std::make_shared<StagingBuffer>(std::move(header), std::move(ring), loan_->get_memory(),
-                                      striping, [this, &stream, index = request.lane_index] {
-                                        if (find_source(stream, index)->buffer->needs_drain())
-                                          drain_if_possible();
-                                      });
+  const auto on_drain_request = [this, &stream, index = request.lane_index] {
+    if (find_source(stream, index)->buffer->needs_drain()) drain_if_possible();
+  };
+  auto buffer = std::make_shared<StagingBuffer>(std::move(header), std::move(ring),
+                                                loan_->get_memory(), striping, on_drain_request);
   if (scope_.get_task_count() == 0) scope_.spawn(finish_drains());
   write_buffer_.add_ring(buffer->get_ring_size());
   sources_.push_back(

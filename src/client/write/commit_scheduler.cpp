@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kMinIdleTime = 600ms;
 constexpr Duration kShortIdleTime = 10ms;
 constexpr Duration kMinWriteAge = 12s;
+// A write may have been in a staging buffer for this long before record_write().
+constexpr Duration kMaxStagingDelay = 100ms;
 
 }  // namespace
 
@@ -18,7 +20,7 @@ Duration CommitScheduler::draw_duration(Duration minimum, Duration maximum) {
 void CommitScheduler::record_write() {
   last_busy_time_ = runtime_.get_time();
   if (deadline_) return;
-  deadline_ = last_busy_time_ + draw_duration(kMinWriteAge, kMaxWriteAge);
+  deadline_ = last_busy_time_ + draw_duration(kMinWriteAge, kMaxWriteAge - kMaxStagingDelay);
   idle_time_ = draw_duration(kMinIdleTime, kMaxIdleTime);
   if (scope_.get_task_count() == 0) scope_.spawn(run_commits());
 }

@@ -240,6 +240,7 @@ pb::LeaseStamps::Request StampLease::release_undesired_bytes() {
   }
   for (const PatternUnion& joined : join_patterns(joinable_patterns)) {
     std::vector<Member> members;
+    members.reserve(joined.member_indexes.size());
     for (const size_t index : joined.member_indexes) members.push_back(joinable_members[index]);
     add_pattern(joined.pattern, members);
   }
