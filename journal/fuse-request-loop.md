@@ -89,7 +89,8 @@ They take about 7% of the daemon's time. Most of the rest is the handover betwee
 
 In a segmented write the copy from `/dev/fuse` is 17% of the mounts' CPU time, the copy into the batch
 5%, and the threads that send 56%. The data servers use twice as much as the mounts. Receiving straight
-into batch buffers would save that 5%, under 2% of the total, so it was not built.
+into batch buffers would save that 5%, under 2% of the total, so it was not built then. It has been since: see
+[staging-buffers.md](staging-buffers.md), which also limits the number of readers.
 
 A 1 MiB write from an unaligned buffer spans 257 pages and arrives as two requests. Only the system-wide
 `fs.fuse.max_pages_limit` could change that.

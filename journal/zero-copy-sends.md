@@ -15,7 +15,7 @@ per GiB of user data, that is, per 2 GiB sent and received.
 | --- | --- | --- | --- |
 | `sendmsg` | 15,532, 16,142, 14,358 | 1.77, 1.74, 1.89 | |
 | `vmsplice` and `splice`, pipe of 1 MiB | 33,768, 38,825, 37,493 | 0.72, 0.70, 0.73 | Large pipes count against a per-user limit, beyond which all of that user's new pipes shrink |
-| The same in steps of 64 KiB, a default pipe (two runs) | 42,297, 34,554 | 0.65, 0.74 | Chosen |
+| The same in steps of 64 KiB, a default pipe (two runs) | 42,297, 34,554 | 0.65, 0.74 | Chosen; root now has the large pipe, see [staging-buffers.md](staging-buffers.md) |
 | `MSG_ZEROCOPY` | | | Not built: the kernel copies anyway on loopback and tunnels, the only networks at hand |
 | `sendfile` from shared memory | | | Not built: the buffers would lose their huge pages, and be shared with forked children |
 
