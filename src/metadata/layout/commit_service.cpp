@@ -88,7 +88,7 @@ Task<Result<pb::LayoutCommit::Reply>> CommitService::commit_layout(
         co_return make_reply(request, caller, std::move(reply));
       }
       if (outcome.stripe_without_quorum) {
-        CO_RETURN_IF_ERROR(check_mirror_count(term_.state, servers_, file));
+        CO_RETURN_IF_ERROR(check_mirror_count(servers_, file));
         const Duration timeout = deadline - term_.runtime.get_time();
         if (timeout <= 0s) {
           CO_RETURN_IF_ERROR(

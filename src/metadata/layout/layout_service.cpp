@@ -161,7 +161,7 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
     if (request.write() || request.truncate()) {
       CO_RETURN_IF_ERROR(directory_leases_.check_change(*path.inode));
     }
-    if (request.write()) CO_RETURN_IF_ERROR(check_mirror_count(term_.state, servers_, *file));
+    if (request.write()) CO_RETURN_IF_ERROR(check_mirror_count(servers_, *file));
     if (request.write() || request.truncate() || request.execute()) {
       const auto access =
           request.execute() ? ExecutableGuard::Access::kExecute : ExecutableGuard::Access::kWrite;

@@ -254,9 +254,8 @@ Result<pb::SetExtendedAttribute::Reply> AttributeService::set_extended_attribute
   RETURN_IF_ERROR(sessions_.check_deadline(caller, request.location()));
   stored::Record record;
   if (request.name().starts_with(kSystemAttributePrefix)) {
-    ASSIGN_OR_RETURN(
-        *record.add_mutations()->mutable_set_attributes(),
-        change_system_attribute(term_.state, servers_, caller.credentials, *inode, request));
+    ASSIGN_OR_RETURN(*record.add_mutations()->mutable_set_attributes(),
+                     change_system_attribute(servers_, caller.credentials, *inode, request));
     sessions_.write_outcome(caller, std::move(record));
     return {};
   }

@@ -193,7 +193,7 @@ Result<FileId> add_new_inode(stored::Record& record, Term& term, const DataServe
 }
 
 // A draining server is no target, but the replicas that it still has allow commits.
-Status check_mirror_count(const State& /*state*/, const DataServers& servers, const File& file) {
+Status check_mirror_count(const DataServers& servers, const File& file) {
   Status status = servers.check_scheme(file.placement.scheme);
   const auto lacks_replica = [&](const StripePlacement& stripe) {
     return stripe.replicas.size() < file.get_replica_count();

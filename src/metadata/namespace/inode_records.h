@@ -19,7 +19,7 @@ Result<FileId> add_new_inode(stored::Record& record, Term& term, const DataServe
                              const pb::MakeNode::Request& request);
 
 // Fails if no write to `file` could commit, because its mirrors outnumber the failure domains.
-Status check_mirror_count(const State& state, const DataServers& servers, const File& file);
+Status check_mirror_count(const DataServers& servers, const File& file);
 
 // Adds the new size, and the fence that a lower one needs.
 void add_size_change(stored::Record& record, const Term& term, const File& file, uint64_t size,

@@ -59,8 +59,8 @@ Result<std::string> read_system_attribute(const Term& term, const Inode& inode,
 }
 
 Result<stored::Attributes> change_system_attribute(
-    const State& /*state*/, const DataServers& servers, const pb::Credentials& credentials,
-    const Inode& inode, const pb::SetExtendedAttribute::Request& request) {
+    const DataServers& servers, const pb::Credentials& credentials, const Inode& inode,
+    const pb::SetExtendedAttribute::Request& request) {
   if (request.name() != kStripingAttribute && request.name() != kRequireCompleteAttribute) {
     return make_error(ErrorCode::kNotPermitted, "\"{}\" is read-only", request.name());
   }

@@ -11,7 +11,7 @@ Result<std::string> read_system_attribute(const Term& term, const Inode& inode,
                                           const std::string& name);
 // Returns the attributes of `inode` after the change. A removal restores the cluster's defaults.
 Result<stored::Attributes> change_system_attribute(
-    const State& state, const DataServers& servers, const pb::Credentials& credentials,
-    const Inode& inode, const pb::SetExtendedAttribute::Request& request);
+    const DataServers& servers, const pb::Credentials& credentials, const Inode& inode,
+    const pb::SetExtendedAttribute::Request& request);
 
 }  // namespace leasefs::metadata
