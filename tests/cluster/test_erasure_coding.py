@@ -76,7 +76,7 @@ def test_checkpoint_through_a_mount_is_verified(start_coded_cluster, pattern):
                   f"--pattern={pattern}", "--mount", cluster.mount().path)
 
 
-def test_writer_survives_two_failures_and_the_rebuilt_shards_two_more(start_coded_cluster, tmp_path):
+def test_writer_survives_two_failures_and_its_file_two_more(start_coded_cluster, tmp_path):
     cluster = start_coded_cluster(8, repair_delay="1s")
     content = generate_bytes(24 * MIB + 123)
     file = cluster.start_client().open_file("/coded/file", "w")
