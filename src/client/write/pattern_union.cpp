@@ -5,7 +5,7 @@
 namespace leasefs::client {
 namespace {
 
-// Each of these gets patterns of one period, with origins below it and in ascending order. It
+// Each of these gets patterns of one period, with their origins in ascending order. It
 // extends the rows of `first` by those of `second` if the result is a pattern.
 using RowJoiner = bool (*)(WritePattern& first, const WritePattern& second);
 
@@ -13,7 +13,9 @@ bool join_equal_rows(WritePattern& first, const WritePattern& second) {
   const auto is_sequential = [](const WritePattern& pattern) {
     return pattern.row_length == kMaxFileSize;
   };
-  return first.has_same_rows(second) || (is_sequential(first) && is_sequential(second));
+  WritePattern aligned = second;
+  aligned.origin -= (second.origin - first.origin) / first.period * first.period;
+  return first.has_same_rows(aligned) || (is_sequential(first) && is_sequential(second));
 }
 
 bool join_columns(WritePattern& first, const WritePattern& second) {
@@ -47,7 +49,8 @@ void join_unions(std::vector<PatternUnion>& unions, RowJoiner join_rows) {
     const ByteRange window = next.pattern.window;
     const auto partner = std::find_if(joined.rbegin(), end, [&](PatternUnion& candidate) {
       WritePattern& pattern = candidate.pattern;
-      return pattern.period == next.pattern.period && pattern.window.offset <= window.end &&
+      return (next.may_join_equal_rows || join_rows != join_equal_rows) &&
+             pattern.period == next.pattern.period && pattern.window.offset <= window.end &&
              window.offset <= pattern.window.end && join_rows(pattern, next.pattern);
     });
     if (partner == end) {
@@ -55,6 +58,7 @@ void join_unions(std::vector<PatternUnion>& unions, RowJoiner join_rows) {
       continue;
     }
     partner->pattern.window = partner->pattern.window.get_hull(window);
+    partner->may_join_equal_rows = partner->may_join_equal_rows && next.may_join_equal_rows;
     std::ranges::copy(next.member_indexes, std::back_inserter(partner->member_indexes));
   }
   unions = std::move(joined);
@@ -62,20 +66,24 @@ void join_unions(std::vector<PatternUnion>& unions, RowJoiner join_rows) {
 
 }  // namespace
 
-std::vector<PatternUnion> join_patterns(std::span<const WritePattern> patterns) {
+std::vector<PatternUnion> join_patterns(std::span<const UnionCandidate> candidates) {
   std::vector<PatternUnion> unions;
-  for (size_t index = 0; index < patterns.size(); ++index) {
-    WritePattern pattern = patterns[index];
-    pattern.origin %= pattern.period;
-    unions.push_back({pattern, {index}});
+  unions.reserve(candidates.size());
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    unions.push_back({candidates[index].pattern, {index}, candidates[index].may_join_equal_rows});
   }
   std::ranges::sort(unions, {}, [](const PatternUnion& entry) {
     return std::tuple(entry.pattern.period, entry.pattern.origin, entry.pattern.window.offset,
                       entry.member_indexes.front());
   });
-  for (const RowJoiner join_rows : {join_equal_rows, join_columns, join_blocks}) {
+  // Equal rows come last. Two lines of tiles that only partly share columns would otherwise become
+  // one pattern, which includes the other columns of both.
+  for (const RowJoiner join_rows : {join_columns, join_blocks, join_equal_rows}) {
     join_unions(unions, join_rows);
   }
+  std::ranges::sort(unions, {}, [](const PatternUnion& entry) {
+    return std::pair(-std::ssize(entry.member_indexes), entry.member_indexes.front());
+  });
   return unions;
 }
 

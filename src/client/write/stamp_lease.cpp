@@ -24,6 +24,7 @@ constexpr uint64_t kIrregularMissCount = 16;
 constexpr uint64_t kMinLargeCallBytes = 256 * kKiB;
 constexpr double kMinLargeCallRate = 8;
 // 4,000 clients together repeat at most 200,000 useless requests per second, and then half as many.
+// A request for several streams costs the server more, and counts once for each of its patterns.
 constexpr Duration kRequestIntervalPerClient = 5us;
 constexpr Duration kMinRequestInterval = 200us;
 constexpr Duration kMaxRequestInterval = 1s;
@@ -167,12 +168,14 @@ void StampLease::update_lease(Stream& stream) {
 }
 
 void StampLease::trim_lease(uint64_t offset) {
-  for (const auto& stream : list_streams()) {
-    if (std::ranges::any_of(stream->desired_, [&](const WritePattern& pattern) {
-          return pattern.contains({offset, offset + 1});
-        })) {
-      stream->trim_offset_ = offset;
-    }
+  // The joined window ends at `offset` only if that of each member does.
+  for (const Member& member : members_) {
+    const std::shared_ptr<Stream> stream = member.stream.lock();
+    if (!stream || !requested_patterns_[member.request_index].contains({offset, offset + 1}))
+      continue;
+    const WritePattern& desired = stream->desired_[member.pattern_index];
+    const ByteRange next = desired.find_next_range(offset);
+    if (!next.is_empty() && offset >= desired.window.offset) stream->trim_offset_ = next.offset;
   }
   is_trim_pending_ = true;
   if (scope_.get_task_count() == 0) scope_.spawn(send_requests());
@@ -183,9 +186,10 @@ bool StampLease::is_valid() const {
 }
 
 Duration StampLease::get_min_request_interval() const {
-  return std::max<Duration>(
-      kMinRequestInterval,
-      layout_.get_lease()->get_clock().get_client_count() * kRequestIntervalPerClient);
+  const int64_t weight = streams_.size() > 1 ? std::ssize(requested_patterns_) + 1 : 1;
+  return weight * std::max<Duration>(kMinRequestInterval,
+                                     layout_.get_lease()->get_clock().get_client_count() *
+                                         kRequestIntervalPerClient);
 }
 
 bool StampLease::needs_request(const Stream& stream) const {
@@ -202,47 +206,39 @@ bool StampLease::needs_request(const Stream& stream) const {
 pb::LeaseStamps::Request StampLease::release_undesired_bytes() {
   layout_.revoke_authorization();
   const bool is_lease_valid = is_valid();
-  std::vector<WritePattern> joinable_patterns;
-  std::vector<Member> joinable_members;
-  pb::LeaseStamps::Request request;
-  members_.clear();
-  const auto add_pattern = [&](const WritePattern& pattern, std::span<const Member> members) {
-    const bool is_omitted = std::cmp_equal(request.patterns_size(), kMaxLeasePatternCount);
-    uint64_t held_end = 0;
-    for (const Member& member : members) {
-      uint64_t& end = member.stream.lock()->granted_[member.pattern_index].window.end;
-      if (is_omitted) end = 0;
-      held_end = std::max(held_end, end);
-      if (!is_omitted) {
-        members_.push_back({member.stream, member.pattern_index, request.patterns_size()});
-      }
-    }
-    if (is_omitted) return;
-    *request.add_patterns() = encode_pattern(pattern);
-    request.add_held_ends(held_end);
-  };
+  std::vector<UnionCandidate> candidates;
+  std::vector<Member> members;
   for (const auto& stream : list_streams()) {
     if (!is_lease_valid) stream->granted_.clear();
     const WritePatterns& prediction = stream->detector_.get_prediction();
     const bool is_unchanged =
         !prediction.empty() && find_same_rows(stream->desired_, prediction.front()) != nullptr;
+    if (!is_unchanged) stream->may_join_equal_rows_ = true;
     stream->select_desired_patterns(std::exchange(stream->is_requesting_, false) || is_unchanged ||
                                     stream->has_evidence());
     for (size_t index = 0; index < stream->desired_.size(); ++index) {
-      const Member member{stream, index};
-      if (stream->is_isolated_) {
-        add_pattern(stream->desired_[index], {&member, 1});
-      } else {
-        joinable_patterns.push_back(stream->desired_[index]);
-        joinable_members.push_back(member);
-      }
+      candidates.push_back({stream->desired_[index], stream->may_join_equal_rows_});
+      members.push_back({stream, index});
     }
   }
-  for (const PatternUnion& joined : join_patterns(joinable_patterns)) {
-    std::vector<Member> members;
-    members.reserve(joined.member_indexes.size());
-    for (const size_t index : joined.member_indexes) members.push_back(joinable_members[index]);
-    add_pattern(joined.pattern, members);
+  pb::LeaseStamps::Request request;
+  requested_patterns_.clear();
+  members_.clear();
+  for (const PatternUnion& joined : join_patterns(candidates)) {
+    const bool is_omitted = requested_patterns_.size() == kMaxLeasePatternCount;
+    uint64_t held_end = 0;
+    for (const size_t index : joined.member_indexes) {
+      const Member& member = members[index];
+      uint64_t& end = member.stream.lock()->granted_[member.pattern_index].window.end;
+      if (is_omitted) end = 0;
+      held_end = std::max(held_end, end);
+      if (!is_omitted)
+        members_.push_back({member.stream, member.pattern_index, requested_patterns_.size()});
+    }
+    if (is_omitted) continue;
+    requested_patterns_.push_back(joined.pattern);
+    *request.add_patterns() = encode_pattern(joined.pattern);
+    request.add_held_ends(held_end);
   }
   request.set_sequence(++sequence_);
   return request;
@@ -250,31 +246,39 @@ pb::LeaseStamps::Request StampLease::release_undesired_bytes() {
 
 Task<> StampLease::send_requests() {
   StampClock& clock = layout_.get_lease()->get_clock();
+  Runtime& runtime = layout_.get_runtime();
   do {
+    // Each neighbouring rank may ask for a trim, and one request answers them all.
+    if (is_trim_pending_ && streams_.size() > 1) {
+      const Duration delay = request_time_ + get_min_request_interval() - runtime.get_time();
+      if (delay > 0s) co_await sleep_for(runtime, delay);
+      request_time_ = runtime.get_time();
+    }
     is_trim_pending_ = false;
     pb::LeaseStamps::Request request = release_undesired_bytes();
     // The stamps of the next holder of the released bytes exceed only the time of its grant.
     co_await clock.wait_until_passed(last_stamp_);
     const uint64_t term = layout_.get_version().term;
     request.set_margin_ns(clock.select_margin(term).count());
-    const auto reply = co_await layout_.call<pb::LeaseStamps>(request);
-    if (reply) apply_reply(*reply, request);
+    const auto reply = co_await layout_.call<pb::LeaseStamps>(std::move(request));
+    if (reply) apply_reply(*reply);
   } while (is_trim_pending_);
 }
 
-void StampLease::apply_reply(const pb::LeaseStamps::Reply& reply,
-                             const pb::LeaseStamps::Request& request) {
+void StampLease::apply_reply(const pb::LeaseStamps::Reply& reply) {
   layout_.revoke_authorization();
   layout_.adopt_stamp_margin(reply.file_margin());
-  if (reply.ends().empty() || reply.ends_size() != request.patterns_size()) return;
+  if (reply.ends().empty() || std::cmp_not_equal(reply.ends_size(), requested_patterns_.size()))
+    return;
   for (const Member& member : members_) {
     const std::shared_ptr<Stream> stream = member.stream.lock();
     if (!stream) continue;
     const ByteRange desired = stream->desired_[member.pattern_index].window;
-    const uint64_t end = reply.ends(member.request_index);
+    const uint64_t end = reply.ends(static_cast<int>(member.request_index));
     stream->granted_[member.pattern_index].window.end = std::min(desired.end, end);
-    const ByteRange joined = decode_range(request.patterns(member.request_index).window());
-    if (end <= desired.offset && joined.offset < desired.offset) stream->is_isolated_ = true;
+    const ByteRange joined = requested_patterns_[member.request_index].window;
+    if (end <= desired.offset && joined.offset < desired.offset)
+      stream->may_join_equal_rows_ = false;
   }
   bounds_ = {reply.file_margin().term(), reply.start(), reply.expiry(),
              Duration(reply.margin_ns())};

@@ -34,9 +34,8 @@ class StampLease {
     WritePatterns desired_;  // In the last request.
     WritePatterns granted_;  // The usable parts of those, in the same order.
     std::optional<uint64_t> trim_offset_;
-    bool is_requesting_ = false;  // It has started the next request.
-    // Another layout's bytes lie between its patterns and those with which they would be joined.
-    bool is_isolated_ = false;
+    bool is_requesting_ = false;       // It has started the next request.
+    bool may_join_equal_rows_ = true;  // See UnionCandidate.
     bool was_last_call_covered_ = false;
     uint64_t covered_call_count_ = 0;  // Since the last request that it has started.
     uint64_t miss_count_ = 0;          // Of unpredicted ranges, since a lease was last of use.
@@ -57,8 +56,8 @@ class StampLease {
   void record_call(Stream& stream, std::span<const WritePiece> pieces);
   // Starts a request if `stream` needs one. No call waits for it.
   void update_lease(Stream& stream);
-  // Returns the part from `offset` on of the patterns that contain it, because another layout's
-  // writes are nearer to it.
+  // Returns the part from `offset` on of the requested patterns that contain it, because another
+  // layout's writes are nearer to it.
   void trim_lease(uint64_t offset);
 
   [[nodiscard]] const StampLeaseBounds& get_bounds() const { return bounds_; }
@@ -70,7 +69,7 @@ class StampLease {
   struct Member {
     std::weak_ptr<Stream> stream;
     size_t pattern_index = 0;
-    int request_index = 0;
+    size_t request_index = 0;
   };
 
   [[nodiscard]] bool is_valid() const;
@@ -79,11 +78,13 @@ class StampLease {
   std::vector<std::shared_ptr<Stream>> list_streams();
   pb::LeaseStamps::Request release_undesired_bytes();
   Task<> send_requests();
-  void apply_reply(const pb::LeaseStamps::Reply& reply, const pb::LeaseStamps::Request& request);
+  void apply_reply(const pb::LeaseStamps::Reply& reply);
 
   Layout& layout_;
   std::vector<std::weak_ptr<Stream>> streams_;
-  std::vector<Member> members_;  // Of the last request.
+  // Of the last request.
+  std::vector<WritePattern> requested_patterns_;
+  std::vector<Member> members_;
   StampLeaseBounds bounds_;
   Stamp last_stamp_;  // Of a covered call.
   bool is_trim_pending_ = false;

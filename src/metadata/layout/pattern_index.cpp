@@ -1,6 +1,7 @@
 #include "metadata/layout/pattern_index.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace leasefs::metadata {
 namespace {
@@ -8,6 +9,8 @@ namespace {
 // Each search visits every group. Patterns with further moduli are ordered by their windows, which
 // suits ranks that each have a stride of their own within their segment.
 constexpr size_t kMaxGroupCount = 64;
+// Of two patterns whose windows overlap. Skipping an entry costs 1.
+constexpr int64_t kOverlapTestCost = 32;
 
 // `width` consecutive residues, which may wrap around.
 struct Residues {
@@ -38,44 +41,54 @@ void PatternIndex::set_patterns(LayoutId layout_id, const WritePatterns& pattern
     const WritePattern& pattern = patterns[index];
     if (pattern.window.is_empty()) continue;
     uint64_t modulus = select_modulus(pattern);
-    if (groups_.size() >= kMaxGroupCount && !groups_.contains(modulus)) modulus = kMaxFileSize;
+    const auto first_group = groups_.lower_bound(GroupKey{.modulus = modulus});
+    if (groups_.size() >= kMaxGroupCount &&
+        (first_group == groups_.end() || first_group->first.modulus != modulus)) {
+      modulus = kMaxFileSize;
+    }
     const Residues residues = compute_residues(pattern, modulus);
     const Key key{residues.first, layout_id, index};
-    Group& group = groups_[modulus];
+    const GroupKey group_key{modulus, static_cast<uint64_t>(std::bit_width(residues.width)) / 2};
+    Group& group = groups_[group_key];
     group.entries.emplace(key, Entry{pattern, expiry});
     group.max_width = std::max(group.max_width, residues.width);
-    keys_[layout_id].emplace_back(modulus, key);
+    keys_[layout_id].emplace_back(group_key, key);
   }
 }
 
 void PatternIndex::remove_patterns(LayoutId layout_id) {
   const auto position = keys_.find(layout_id);
   if (position == keys_.end()) return;
-  for (const auto& [modulus, key] : position->second) {
-    Group& group = groups_.at(modulus);
+  for (const auto& [group_key, key] : position->second) {
+    Group& group = groups_.at(group_key);
     group.entries.erase(key);
-    if (group.entries.empty()) groups_.erase(modulus);
+    if (group.entries.empty()) groups_.erase(group_key);
   }
   keys_.erase(position);
 }
 
 std::optional<PatternIndex::Conflict> PatternIndex::find_conflict(WritePattern pattern,
                                                                   LayoutId layout_id,
-                                                                  ClusterTime now) const {
+                                                                  ClusterTime now,
+                                                                  int64_t& cost) const {
   std::optional<Conflict> conflict;
   // Each conflict shortens the window, which makes the remaining tests cheaper.
   const auto search_residues = [&](const Group& group, uint64_t first, uint64_t end) {
     for (auto position = group.entries.lower_bound(Key{.residue = first});
          position != group.entries.end() && position->first.residue < end; ++position) {
       const auto& [key, entry] = *position;
+      ++cost;
       if (key.layout_id == layout_id || entry.expiry <= now) continue;
+      if (!pattern.window.overlaps(entry.pattern.window)) continue;
+      cost += kOverlapTestCost;
       if (const std::optional<uint64_t> offset = find_first_overlap(pattern, entry.pattern)) {
         conflict = {*offset, key.layout_id, entry.pattern.window.offset};
         pattern.window.end = *offset;
       }
     }
   };
-  for (const auto& [modulus, group] : groups_) {
+  for (const auto& [group_key, group] : groups_) {
+    const uint64_t modulus = group_key.modulus;
     if (pattern.window.is_empty()) break;
     const Residues residues = compute_residues(pattern, modulus);
     const uint64_t first = (residues.first + modulus - (group.max_width - 1)) % modulus;

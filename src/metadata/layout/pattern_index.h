@@ -8,7 +8,8 @@
 
 namespace leasefs::metadata {
 
-// Patterns are grouped by the modulus in which they repeat, and ordered by their residues. So a
+// Patterns are grouped by the modulus in which they repeat and by their rough width, and ordered by
+// their residues. So a
 // search among the ranks of one segmented, strided or tiled array visits only the neighbours.
 class PatternIndex {
  public:
@@ -22,9 +23,9 @@ class PatternIndex {
   void set_patterns(LayoutId layout_id, const WritePatterns& patterns, ClusterTime expiry);
   void remove_patterns(LayoutId layout_id);
   // Returns the conflict with the lowest offset, among other layouts' patterns that expire after
-  // `now`.
+  // `now`. Adds to `cost` about one for each 5 ns that this takes.
   [[nodiscard]] std::optional<Conflict> find_conflict(WritePattern pattern, LayoutId layout_id,
-                                                      ClusterTime now) const;
+                                                      ClusterTime now, int64_t& cost) const;
 
  private:
   struct Key {
@@ -33,6 +34,13 @@ class PatternIndex {
     size_t pattern_index = 0;
 
     auto operator<=>(const Key&) const = default;
+  };
+  // A search reaches back by a group's widest entry, so a wide one must not be among narrow ones.
+  struct GroupKey {
+    uint64_t modulus = 0;
+    uint64_t width_class = 0;
+
+    auto operator<=>(const GroupKey&) const = default;
   };
   struct Entry {
     WritePattern pattern;
@@ -43,8 +51,8 @@ class PatternIndex {
     uint64_t max_width = 0;  // Of the residues of any entry that it has had.
   };
 
-  absl::btree_map<uint64_t, Group> groups_;  // By modulus.
-  absl::btree_map<LayoutId, absl::InlinedVector<std::pair<uint64_t, Key>, 1>> keys_;
+  absl::btree_map<GroupKey, Group> groups_;
+  absl::btree_map<LayoutId, absl::InlinedVector<std::pair<GroupKey, Key>, 1>> keys_;
 };
 
 }  // namespace leasefs::metadata

@@ -14,6 +14,12 @@ constexpr size_t kCallbackGroupSize = 256;
 constexpr size_t kManyWritersCount = 256;
 constexpr Duration kMarginTimeout = 100ms;
 constexpr Duration kRemovalInterval = 500ms;
+// The first kMaxPatternCount patterns of a request are always searched. The others share a tenth of
+// the thread's time, and are refused beyond that. See PatternIndex::find_conflict() for the unit.
+constexpr Duration kTimePerSearchCost = 50ns;
+constexpr SizeLimit kSearchBurstLimit{"stamp_lease_search_burst", 1'000'000};
+// One request sends no more TRIMSTAMPLEASEs. Its renewal asks again.
+constexpr size_t kMaxTrimCount = 16;
 
 Duration get_requested_margin(const pb::LeaseStamps::Request& request) {
   return std::clamp<Duration>(Duration(request.margin_ns()), 1us, StampLeases::kMaxMargin);
@@ -163,17 +169,27 @@ Result<pb::LeaseStamps::Reply> StampLeases::grant_lease(const Layout& layout,
   if (request.sequence() <= holder.sequence) return reply;
 
   const ClusterTime now = term_.get_time();
+  const LocalTime local_time = term_.runtime.get_time();
+  const auto burst = static_cast<int64_t>(term_.runtime.get_size_limit(kSearchBurstLimit));
+  search_budget_time_ = std::max(search_budget_time_, local_time - burst * kTimePerSearchCost);
+  size_t trim_count = 0;
   for (int index = 0; index < request.patterns_size(); ++index) {
     ByteRange& window = patterns[index].window;
     const uint64_t held_end = std::min(request.held_ends(index), window.end);
-    if (const auto conflict = leases.index.find_conflict(patterns[index], layout.id, now)) {
-      // The client uses the held part until the reply arrives, even after an inconclusive search.
-      window.end = std::max(conflict->offset, held_end);
-      if (conflict->window_offset < window.offset) request_trim(*conflict);
-      reply.add_ends(conflict->offset);
-    } else {
-      reply.add_ends(window.end);
+    const bool is_budgeted = std::cmp_greater_equal(index, kMaxPatternCount);
+    uint64_t end = window.offset;
+    if (!is_budgeted || search_budget_time_ < local_time) {
+      int64_t cost = 0;
+      const auto conflict = leases.index.find_conflict(patterns[index], layout.id, now, cost);
+      if (is_budgeted) search_budget_time_ += cost * kTimePerSearchCost;
+      end = conflict ? conflict->offset : window.end;
+      if (conflict && conflict->window_offset < window.offset && trim_count++ < kMaxTrimCount) {
+        request_trim(*conflict);
+      }
     }
+    // The client uses the held part until the reply arrives, even after an inconclusive search.
+    window.end = std::max(end, held_end);
+    reply.add_ends(end);
   }
   holder = {request.sequence(), now + get_duration().count()};
   leases.index.set_patterns(layout.id, patterns, holder.expiry);

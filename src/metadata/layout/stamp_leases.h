@@ -62,6 +62,7 @@ class StampLeases {
   std::map<FileId, FileLeases> files_;
   uint64_t margin_version_ = 0;   // Increases with each change of any file's announced_margin.
   KeyedCondition margin_raised_;  // By file id.
+  LocalTime search_budget_time_;  // The searches so far have used the budget up to this time.
   TaskScope scope_;
 };
 

@@ -154,6 +154,53 @@ TEST_F(StagingScenario, RowsUnderAStampLeaseAreMergedAndNeedFewRequests) {
   EXPECT_EQ(read_file(), content_);
 }
 
+// The ranks of a mount end in the middle of a line of tiles, and drift apart.
+TEST_F(StagingScenario, TilesOfManyRanksPerClientNeedFewPatternsAndWaits) {
+  constexpr uint64_t kRanksPerClient = 16;
+  constexpr uint64_t kTilesPerLine = 12;
+  constexpr uint64_t kTileHeight = 8;
+  constexpr uint64_t kRankCount = 6 * kRanksPerClient;
+  constexpr uint64_t kRowCount = 8 * kTileHeight;
+  while (ranks_.size() < kRankCount) {
+    if (ranks_.size() % kRanksPerClient == 0) ranks_.push_back(&add_client());
+    ranks_.push_back(&descriptors_.emplace_back(Client{ranks_.back()->machine}));
+    ASSERT_THAT(run_task(open_file(*ranks_.back())), is_ok());
+  }
+  uint64_t request_count = 0;
+  uint64_t pattern_count = 0;
+  cluster.get_monitor().observe_requests<pb::LeaseStamps>([&](const auto& request, const auto&) {
+    ++request_count;
+    pattern_count += request.patterns_size();
+  });
+  uint64_t wait_count = 0;
+  const auto write_tiles = [](Simulator& clock, Client& client, uint64_t rank,
+                              uint64_t& count) -> Task<Status> {
+    for (uint64_t row = 0; row < kRowCount; ++row) {
+      co_await sleep_for(client.machine.get_node(), clock.get_random().draw_duration({0s, 4ms}));
+      const uint64_t line =
+          (row / kTileHeight * (kRankCount / kTilesPerLine) + rank / kTilesPerLine) * kTileHeight +
+          row % kTileHeight;
+      const SimulatedTime start_time = clock.get_time();
+      CO_RETURN_IF_ERROR(
+          co_await client.write_text(line * kTilesPerLine + rank % kTilesPerLine, "x"));
+      if (clock.get_time() - start_time > kLinkRoundTrip) ++count;
+    }
+    co_return Status();
+  };
+  std::vector<Task<Status>> tasks;
+  for (uint64_t rank = 0; rank < kRankCount; ++rank) {
+    tasks.push_back(write_tiles(simulator, *ranks_[rank], rank, wait_count));
+  }
+  ASSERT_THAT(run_task(wait_for_all(cluster.get_operator_node(), std::move(tasks))), is_ok());
+  fmt::print("{} requests, {} patterns, {} waits per rank\n", request_count, pattern_count,
+             wait_count / kRankCount);
+  EXPECT_LE(pattern_count, 6 * request_count);
+  EXPECT_LE(request_count, 2 * kRankCount);
+  EXPECT_LE(wait_count, kRankCount * 21);
+  sync_ranks();
+  EXPECT_EQ(read_file(), std::string(kRankCount * kRowCount, 'x'));
+}
+
 TEST_F(StagingScenario, MergeKeepsTheOrderOfAnotherClientsWriteBetweenTwoRows) {
   Client& other = add_client();
   add_ranks(2);

@@ -55,7 +55,8 @@ RC_GTEST_PROP(PatternIndexTest, FindsTheFirstByteOfAnotherUnexpiredLayout, ()) {
         }
       }
     }
-    const auto conflict = index.find_conflict(pattern, layout_id, kNow);
+    int64_t cost = 0;
+    const auto conflict = index.find_conflict(pattern, layout_id, kNow, cost);
     RC_ASSERT((conflict ? std::optional(conflict->offset) : std::nullopt) == expected_offset);
 
     WritePatterns patterns(draw_integer(0, 2));
@@ -72,6 +73,23 @@ TEST(WritePatternTest, LongSearchEndsBeforeTheFirstOverlap) {
   constexpr uint64_t kFirstCommonOffset = 5'000 + 5'000 * 10'001;
   ASSERT_TRUE(has_byte(first, kFirstCommonOffset) && has_byte(second, kFirstCommonOffset));
   EXPECT_LE(find_first_overlap(first, second).value_or(kMaxFileSize), kFirstCommonOffset);
+}
+
+TEST(PatternIndexCostTest, OneWidePatternDoesNotMakeASearchVisitAllNarrowOnes) {
+  constexpr uint64_t kRowLength = 3992;
+  constexpr uint64_t kLineLength = 100 * kRowLength + 200;
+  const auto make_tile = [](uint64_t rank, uint64_t width) {
+    const uint64_t origin = rank / 100 * 16 * kLineLength + rank % 100 * kRowLength;
+    return WritePattern{origin, width, kLineLength, 16, 4096 * kLineLength, {origin, kMaxFileSize}};
+  };
+  PatternIndex index;
+  for (uint64_t rank = 0; rank < 12'800; ++rank) {
+    index.set_patterns(rank + 1, {make_tile(rank, kRowLength)}, 1);
+  }
+  index.set_patterns(12'801, {make_tile(12'800, 100 * kRowLength)}, 1);
+  int64_t cost = 0;
+  EXPECT_FALSE(index.find_conflict(make_tile(6450, kRowLength), 6451, 0, cost));
+  EXPECT_LT(cost, 130 * 33);  // The 128 tiles of its column.
 }
 
 }  // namespace
