@@ -192,8 +192,6 @@ TEST_F(StagingScenario, TilesOfManyRanksPerClientNeedFewPatternsAndWaits) {
     tasks.push_back(write_tiles(simulator, *ranks_[rank], rank, wait_count));
   }
   ASSERT_THAT(run_task(wait_for_all(cluster.get_operator_node(), std::move(tasks))), is_ok());
-  fmt::print("{} requests, {} patterns, {} waits per rank\n", request_count, pattern_count,
-             wait_count / kRankCount);
   EXPECT_LE(pattern_count, 6 * request_count);
   EXPECT_LE(request_count, 2 * kRankCount);
   EXPECT_LE(wait_count, kRankCount * 21);

@@ -70,7 +70,7 @@ TEST(PatternUnionTest, EachUnionIsValidAndContainsItsMembers) {
                            {offset, offset + draw_integer(1, 4 * kPeriod)}}});
     }
     size_t member_count = 0;
-    for (const auto& [pattern, member_indexes] : join_patterns(patterns)) {
+    for (const auto& [pattern, member_indexes, may_join] : join_patterns(patterns)) {
       RC_ASSERT(decode_pattern(encode_pattern(pattern)).has_value());
       member_count += member_indexes.size();
       for (const size_t index : member_indexes) {
