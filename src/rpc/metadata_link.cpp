@@ -22,6 +22,12 @@ constexpr Duration kOptionalProbeIntervalPerClient = 500us;
 // After the second, a new connection to the same server is tried too.
 constexpr Duration kSearchDelay = 500ms;
 constexpr Duration kReplaceDelay = 3s;
+// If thousands of clients fill the server's network, their probes and new connections keep it full.
+// So the busy probe and the replacement wait this many round trips, as far as the cluster is large.
+constexpr int kRoundTripsPerBusyProbe = 6;
+constexpr int kRoundTripsPerReplacement = 40;
+constexpr Duration kMaxReplaceDelay = 10s;
+constexpr Duration kReplaceDelayPerClient = 2500us;
 // The search goes on for this long after the server has answered. Otherwise each slow reply of an
 // overloaded server would cost a handshake with every standby, and the overload would persist.
 constexpr Duration kSearchRetention = 10s;
@@ -223,17 +229,24 @@ void MetadataLink::watch_channel() {
       probed_channel_ == channel_ ? std::min(silence, now - last_probe_time_) : 0ns;
   if (unanswered >= kSearchDelay) {
     search_end_time_ = now + kSearchRetention;
-    return start_search(unanswered >= kReplaceDelay);
+    const Duration congested_delay =
+        std::min({kRoundTripsPerReplacement * last_transit_time_,
+                  client_count_ * kReplaceDelayPerClient, kMaxReplaceDelay});
+    return start_search(unanswered >= std::max(kReplaceDelay, congested_delay));
   }
 
   if (now >= search_end_time_ || searched_addresses_.contains(channel_->get_peer().address)) {
     search_scope_.cancel_all();
     searched_addresses_.clear();
   }
-  const Duration idle_delay =
-      std::clamp(client_count_ * kIdleProbeDelayPerClient, kMinIdleProbeDelay, kMaxIdleProbeDelay);
-  if (silence >= (channel_->get_pending_call_count() > 0 ? kBusyProbeDelay : idle_delay))
-    request_probe(0ns);
+  const Duration scaled_delay =
+      std::min(client_count_ * kIdleProbeDelayPerClient, kMaxIdleProbeDelay);
+  const Duration probe_delay =
+      channel_->get_pending_call_count() > 0
+          ? std::max(kBusyProbeDelay,
+                     std::min(kRoundTripsPerBusyProbe * last_transit_time_, scaled_delay))
+          : std::max(kMinIdleProbeDelay, scaled_delay);
+  if (silence >= probe_delay) request_probe(0ns);
 }
 
 void MetadataLink::start_search(bool include_current_server) {
