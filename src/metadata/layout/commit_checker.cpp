@@ -37,7 +37,8 @@ CommitChecker::CommitChecker(Term& term, DataServers& servers)
   });
 }
 
-CommitChecker::WritableStripe CommitChecker::unite_stripes(const SparseArray<WritableStripe>& stripes) {
+CommitChecker::WritableStripe CommitChecker::unite_stripes(
+    const SparseArray<WritableStripe>& stripes) {
   absl::btree_set<ServerId> server_ids;
   uint64_t changed_epoch = 0;
   for (const auto& entry : stripes.get_entries()) {
@@ -56,7 +57,9 @@ CommitChecker::Outcome CommitChecker::check_stripes(const File& file,
           ? stripes_with_quorum_.try_emplace(file.id, file.stripes.size()).first->second
           : uncached;
   Acknowledgements acknowledgements = classify_servers(state_, request);
-  const auto is_current = [&](ServerId id) { return acknowledgements[id] == Acknowledgement::kCurrent; };
+  const auto is_current = [&](ServerId id) {
+    return acknowledgements[id] == Acknowledgement::kCurrent;
+  };
   if (cached.union_of_all && cached.union_of_all->changed_epoch <= request.known_epoch() &&
       std::ranges::all_of(cached.union_of_all->server_ids, is_current)) {
     return {};
@@ -91,7 +94,8 @@ CommitChecker::Outcome CommitChecker::check_stripes(const File& file,
       outcome.stripe_without_quorum = entry.index;
     }
   }
-  if (&cached != &uncached && !cached.union_of_all && cached.stripes.get_entries().size() == file.stripes.size()) {
+  if (&cached != &uncached && !cached.union_of_all &&
+      cached.stripes.get_entries().size() == file.stripes.size()) {
     cached.union_of_all = unite_stripes(cached.stripes);
   }
   return outcome;
