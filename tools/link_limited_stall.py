@@ -113,6 +113,14 @@ def start_event(cluster: Any, options: argparse.Namespace, is_done: Callable[[],
         cluster.run_command("rebalance")
 
 
+def get_expansion(options: argparse.Namespace) -> float:
+    """Returns the bytes that the servers receive for each byte of the checkpoint."""
+    if not options.erasure_coding:
+        return MIRROR_COUNT
+    data_count, parity_count = map(int, options.erasure_coding.split("+"))
+    return (data_count + parity_count) / data_count
+
+
 def measure_stall(cluster: Any, options: argparse.Namespace) -> dict[str, object]:
     server_bytes = int(options.link_mib_s * MIB * options.seconds)
     size = server_bytes * options.servers // MIRROR_COUNT
@@ -138,7 +146,8 @@ def measure_stall(cluster: Any, options: argparse.Namespace) -> dict[str, object
     if options.record_size:
         flags += ["--record-size", options.record_size]
     checkpoint = start_checkpoint(cluster, options, size, *flags)
-    wait_until(lambda: checkpoint.done() or sum(get_loads()) >= options.at * options.servers,
+    event_load = options.at * options.servers * get_expansion(options) / MIRROR_COUNT
+    wait_until(lambda: checkpoint.done() or sum(get_loads()) >= event_load,
                f"the servers have received {options.at} of the checkpoint")
     event_time = time.monotonic()
     start_event(cluster, options, checkpoint.done)

@@ -92,22 +92,20 @@ CopySource::Outcome<pb::OpenCopy> CopySource::handle_open_copy(rpc::Call<pb::Ope
   const Assignment& assignment = replica->get_assignment();
   reply.set_is_incomplete(replica->is_incomplete() || assignment.state == pb::REPLICA_RETIRED ||
                           assignment.epoch < request.epoch());
-  reply.set_session_id(add_session(source.disk, store, image, call.channel));
+  Session session{
+      .disk = source.disk, .store = store, .index = image.index, .channel = call.channel};
+  for (const auto& [id, batch] : image.state.get_uncommitted_batches()) {
+    // A shard's descriptor and its other rows are still of use.
+    if (batch->payload->fragment || store->is_intact(*batch->payload)) {
+      session.batches.push_back(batch);
+    }
+  }
+  session.fragments = co_await list_stored_fragments(store->get_storage(), std::move(image));
+  reply.set_session_id(add_session(std::move(session)));
   co_return reply;
 }
 
-uint64_t CopySource::add_session(DiskPointer disk, StorePointer store, const ReplicaImage& image,
-                                 const rpc::ChannelPointer& channel) {
-  Session session{.disk = std::move(disk),
-                  .store = std::move(store),
-                  .index = image.index,
-                  .fragments = list_stored_fragments(image),
-                  .channel = channel};
-  for (const auto& [id, batch] : image.state.get_uncommitted_batches()) {
-    // A shard's descriptor and its other rows are still of use.
-    if (batch->payload->fragment || session.store->is_intact(*batch->payload))
-      session.batches.push_back(batch);
-  }
+uint64_t CopySource::add_session(Session session) {
   // Random, so that an id from before a restart names no session.
   const uint64_t session_id = server_.runtime.generate_random() | 1;
   sessions_[session_id] = std::move(session);

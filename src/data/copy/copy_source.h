@@ -34,8 +34,7 @@ class CopySource {
   Outcome<pb::CloseCopy> handle_close_copy(rpc::Call<pb::CloseCopy> call);
 
   [[nodiscard]] Status check_request(const pb::OpenCopy::Request& request) const;
-  uint64_t add_session(DiskPointer disk, StorePointer store, const ReplicaImage& image,
-                       const rpc::ChannelPointer& channel);
+  uint64_t add_session(Session session);
   // A session keeps its segments on the disk, so it ends with its connection or its replica.
   Task<> remove_abandoned_sessions();
   // Postpones the session's expiry. The pointer is valid until the next suspension.

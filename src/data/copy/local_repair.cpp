@@ -72,7 +72,8 @@ Task<Status> repair_mirror(ReplicaStore& target, StoredExtents corrupt, ReplicaS
 }
 
 Task<Status> repair_shard(ReplicaStore& target, ReplicaStore& source, bool& has_read_error) {
-  const FragmentPayloads stored = list_stored_fragments(co_await source.capture_image());
+  const FragmentPayloads stored =
+      co_await list_stored_fragments(source.get_storage(), co_await source.capture_image());
   PayloadReplacements replacements;
   for (FragmentRowsList& transfer :
        divide_fragments(co_await list_damaged_fragments(target), kTransferSize)) {

@@ -76,9 +76,11 @@ Task<Status> ShardCopy::transfer_batches(ShardSource& source,
 
 Task<Status> ShardCopy::copy_committed_state(ShardSource& source, ExtentIndex& staged) {
   CO_ASSIGN_OR_RETURN(RecordSummary summary, decode_summary(source.reply.summary()));
+  Storage& storage = target_.server.storage;
   const auto index = std::make_shared<ExtentIndex>();
   {
-    FragmentPayloads payloads = list_stored_fragments(co_await target_.store.capture_image());
+    FragmentPayloads payloads =
+        co_await list_stored_fragments(storage, co_await target_.store.capture_image());
     for (const FragmentRows& fragment : staged.list_fragments()) {
       PayloadPointer& payload = payloads[fragment.payload->fragment->batch_id];
       if (!payload || FragmentRows{payload, fragment.rows}.lacks_cells())
@@ -89,21 +91,23 @@ Task<Status> ShardCopy::copy_committed_state(ShardSource& source, ExtentIndex& s
           return add_extents(std::move(page), reply, payloads, index);
         }));
   }
-  FragmentRowsList fragments = index->list_fragments();
-  std::erase_if(fragments, [](const FragmentRows& fragment) {
-    return fragment.payload->segment && !fragment.lacks_cells();
-  });
+  FragmentRowsList fragments =
+      co_await select_fragments(storage, index, [](const FragmentRows& fragment) {
+        return !fragment.payload->segment || fragment.lacks_cells();
+      });
   PayloadReplacements replacements;
   Status status = co_await rebuild_fragments(std::move(fragments), replacements);
-  for (const PayloadReplacement& replacement : replacements) index->replace_payload(replacement);
-  replacements.clear();
+  co_await storage.process_extents(index->get_extent_count(),
+                                   [index, replacements = std::move(replacements)]() mutable {
+                                     for (const auto& replacement : std::exchange(replacements, {}))
+                                       index->replace_payload(replacement);
+                                   });
   target_.server.runtime.reach_fault_point("fragments_rebuilt");
   if (status && index->has_lost_extents()) target_.replica.require_copy_round();
   if (status) status = co_await target_.store.install_image(std::move(summary), index);
-  // A computation of the failed manifest may still read `index`.
-  const auto previous = std::make_shared<ExtentIndex>(
-      std::exchange(staged, status ? ExtentIndex() : ExtentIndex(*index)));
-  target_.server.storage.release_extents(previous->get_extent_count(), previous);
+  const auto previous = std::make_shared<ExtentIndex>(std::exchange(staged, {}));
+  storage.release_extents(previous->get_extent_count(), previous);
+  if (!status) staged = std::move(*index);
   co_return status;
 }
 

@@ -108,6 +108,9 @@ class ExtentIndex {
   [[nodiscard]] static Iterator end() { return {}; }
   [[nodiscard]] size_t get_extent_count() const { return extent_count_; }
   [[nodiscard]] uint64_t get_visible_bytes() const { return visible_bytes_; }
+  [[nodiscard]] bool has_fragments() const {
+    return extent_count_ > 0 && begin()->payload->fragment;
+  }
   [[nodiscard]] bool has_lost_extents() const { return payloads_.has_lost_payload(); }
   // One past the last visible byte.
   [[nodiscard]] uint64_t get_end_offset() const;

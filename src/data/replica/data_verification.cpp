@@ -71,7 +71,7 @@ Task<uint64_t> verify_file_data(Runtime& runtime, ReplicaStore& store,
   }
   ReplicaStore::View view = co_await store.get_view();
   const uint64_t end_offset = view.index->get_end_offset();
-  const bool has_fragments = end_offset > 0 && view.index->begin()->payload->fragment;
+  const bool has_fragments = view.index->has_fragments();
   view.index = nullptr;
   if (has_fragments) {
     co_await visit_fragment_plans(store, verify);

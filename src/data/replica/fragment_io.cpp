@@ -39,16 +39,33 @@ PackedDrafts pack_drafts(const FragmentDrafts& drafts) {
 
 }  // namespace
 
-FragmentPayloads list_stored_fragments(const ReplicaImage& image) {
-  FragmentPayloads payloads;
-  for (const FragmentRows& fragment : image.index->list_fragments()) {
-    if (fragment.payload->segment)
-      payloads[fragment.payload->fragment->batch_id] = fragment.payload;
+Task<FragmentPayloads> list_stored_fragments(Storage& storage, ReplicaImage image) {
+  const auto payloads = std::make_shared<FragmentPayloads>();
+  if (image.index->has_fragments()) {
+    co_await storage.process_extents(
+        image.index->get_extent_count(), [payloads, index = image.index] {
+          for (const FragmentRows& fragment : index->list_fragments()) {
+            const PayloadPointer& payload = fragment.payload;
+            if (payload->segment) (*payloads)[payload->fragment->batch_id] = payload;
+          }
+        });
   }
   for (const auto& [id, batch] : image.state.get_uncommitted_batches()) {
-    if (batch->payload->fragment) payloads[id] = batch->payload;
+    if (batch->payload->fragment) (*payloads)[id] = batch->payload;
   }
-  return payloads;
+  co_return std::move(*payloads);
+}
+
+Task<FragmentRowsList> select_fragments(Storage& storage, std::shared_ptr<const ExtentIndex> index,
+                                        std::function<bool(const FragmentRows&)> is_selected) {
+  const auto fragments = std::make_shared<FragmentRowsList>();
+  const uint64_t extent_count = index->get_extent_count();
+  co_await storage.process_extents(extent_count, [fragments, index = std::move(index),
+                                                  is_selected = std::move(is_selected)]() mutable {
+    *fragments = std::exchange(index, nullptr)->list_fragments();
+    std::erase_if(*fragments, std::not_fn(is_selected));
+  });
+  co_return std::move(*fragments);
 }
 
 std::vector<FragmentRowsList> divide_fragments(FragmentRowsList fragments, uint64_t max_bytes) {
@@ -160,7 +177,9 @@ Task<bool> add_original_cells(ReplicaStore& store, FragmentDrafts& drafts) {
 }
 
 Task<FragmentRowsList> list_damaged_fragments(ReplicaStore& store) {
-  FragmentRowsList fragments = (co_await store.get_view()).index->list_fragments();
+  ReplicaStore::View view = co_await store.get_view();
+  FragmentRowsList fragments = co_await select_fragments(store.get_storage(), std::move(view.index),
+                                                         [](const FragmentRows&) { return true; });
   std::erase_if(fragments, [&store](const FragmentRows& fragment) {
     bool is_damaged = false;
     visit_rows(fragment.rows,

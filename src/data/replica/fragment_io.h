@@ -12,7 +12,11 @@ using FragmentPayloads = absl::btree_map<BatchId, PayloadPointer>;
 
 // Returns the fragments of the visible extents and of the uncommitted batches, unless they are
 // lost.
-FragmentPayloads list_stored_fragments(const ReplicaImage& image);
+Task<FragmentPayloads> list_stored_fragments(Storage& storage, ReplicaImage image);
+// Returns the live rows of the fragments of `index` for which `is_selected` holds. It may run on
+// another thread.
+Task<FragmentRowsList> select_fragments(Storage& storage, std::shared_ptr<const ExtentIndex> index,
+                                        std::function<bool(const FragmentRows&)> is_selected);
 
 // Divides `fragments` into transfers of about `max_bytes`, without dividing one of them.
 std::vector<FragmentRowsList> divide_fragments(FragmentRowsList fragments, uint64_t max_bytes);
