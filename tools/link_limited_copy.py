@@ -51,7 +51,8 @@ def measure_copies(cluster: Any, options: argparse.Namespace) -> dict[str, objec
     cluster.wait_for_server_state("ds1", "down")
     repair = measure_step(cluster, cluster.wait_until_healthy)
     return {"data": result["data"], "stored_bytes": usage["stored_bytes"],
-            "used_share": round(used_bytes / (options.size_mib * MIB), 3), "drain": drain, "repair": repair,
+            "used_share": round(used_bytes / (options.size_mib * MIB), 3),
+            "drain": drain, "repair": repair,
             "verified": cluster.run_json_command(*command, "--verify-only")["verified"]}
 
 
