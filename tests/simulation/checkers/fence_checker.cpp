@@ -1,10 +1,13 @@
 #include "simulation/checkers/fence_checker.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <numeric>
 
 #include "common/checksum.h"
 #include "protocol/erasure/batch_split.h"
 #include "protocol/layout.pb.h"
+#include "protocol/open_request.h"
 #include "protocol/placement.h"
 #include "protocol/write_request.h"
 
@@ -76,6 +79,20 @@ FenceChecker::FenceChecker(Node& node, rpc::Network& network, FrameMonitor& moni
   });
   monitor.observe_requests<pb::LayoutCommit>([this](const auto& request, auto&) {
     if (request.close()) layouts_[request.layout_id()].is_closing = true;
+  });
+  // A client that closes a soft layout during an outage omits it here, and sends the close later.
+  monitor.observe_requests<pb::Connect>([this](const auto& request, auto&) {
+    absl::flat_hash_set<LayoutId> open_ids;
+    for (const std::string& bytes : request.soft_layout_tickets()) {
+      open_ids.insert(tickets_.at(bytes).fields.layout_id());
+    }
+    for (const IssuedTicket* ticket : unexpired_tickets_) {
+      const LayoutId id = ticket->fields.layout_id();
+      if (ticket->fields.client_id() == request.client_id() && is_soft_layout_id(id) &&
+          !open_ids.contains(id)) {
+        layouts_[id].is_closing = true;
+      }
+    }
   });
   monitor.observe_sent_parts([this](const ObservedPart& part, const Buffer&) {
     if (part.batch.transaction() < kFirstReplayTransaction) check_new_batch(part);
