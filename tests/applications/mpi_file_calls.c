@@ -1,7 +1,8 @@
 // Shared file pointers, appends, preallocation and atomic mode through MPI-IO, on the file
-// "records". Aborts on a wrong result.
+// "records". The argument names the MPI-IO library. Aborts on a wrong result.
 #include <mpi.h>
 #include <stdio.h>
+#include <string.h>
 
 #define CHECK(condition)                                        \
   if (!(condition)) {                                           \
@@ -26,9 +27,9 @@ static int read_record(MPI_File file, int record_index) {
   return record[0];
 }
 
-static MPI_File open_file(int mode) {
+static MPI_File open_file(MPI_Comm communicator, int mode) {
   MPI_File file;
-  CHECK(MPI_File_open(MPI_COMM_WORLD, "records", mode, MPI_INFO_NULL, &file) == MPI_SUCCESS);
+  CHECK(MPI_File_open(communicator, "records", mode, MPI_INFO_NULL, &file) == MPI_SUCCESS);
   MPI_File_set_errhandler(file, MPI_ERRORS_ARE_FATAL);
   return file;
 }
@@ -40,7 +41,7 @@ static void close_file(MPI_File file) {
 
 // Each rank writes kRecordsPerRank records in any order, and then appends one in rank order.
 static void write_records(int rank) {
-  MPI_File file = open_file(MPI_MODE_CREATE | MPI_MODE_WRONLY);
+  MPI_File file = open_file(MPI_COMM_WORLD, MPI_MODE_CREATE | MPI_MODE_WRONLY);
   MPI_File_set_size(file, 0);
   MPI_Barrier(MPI_COMM_WORLD);
   fill_record(rank + 1);
@@ -49,19 +50,36 @@ static void write_records(int rank) {
   }
   close_file(file);
 
-  file = open_file(MPI_MODE_WRONLY | MPI_MODE_APPEND);
+  file = open_file(MPI_COMM_WORLD, MPI_MODE_WRONLY | MPI_MODE_APPEND);
   MPI_Barrier(MPI_COMM_WORLD);
   MPI_File_write_ordered(file, record, kRecordLength, MPI_INT, MPI_STATUS_IGNORE);
   close_file(file);
 }
 
-static void verify_records_after_preallocation(MPI_File file, int rank, int rank_count) {
+// In ompio, a rank that reads the size after rank 0 has extended the file skips a collective step,
+// which breaks the next one. So with ompio, rank 0 preallocates through a handle of its own.
+static void preallocate_file(MPI_File file, MPI_Offset size, int rank, int is_collective) {
+  if (is_collective) {
+    MPI_File_preallocate(file, size);
+  } else if (rank == 0) {
+    MPI_File own_file = open_file(MPI_COMM_SELF, MPI_MODE_RDWR);
+    MPI_File_preallocate(own_file, size);
+    MPI_File_close(&own_file);
+  }
+}
+
+static void verify_records_after_preallocation(MPI_File file, int rank, int rank_count,
+                                               int is_collective) {
   const int unordered_count = kRecordsPerRank * rank_count;
   MPI_Offset size;
   MPI_File_get_size(file, &size);
   CHECK(size == kRecordSize * (unordered_count + rank_count));
   MPI_Barrier(MPI_COMM_WORLD);
-  MPI_File_preallocate(file, 2 * size);
+  preallocate_file(file, 2 * size, rank, is_collective);
+  MPI_Barrier(MPI_COMM_WORLD);
+  MPI_Offset new_size;
+  MPI_File_get_size(file, &new_size);
+  CHECK(new_size == 2 * size);
   int own_count = 0;
   for (int index = 0; index < unordered_count; ++index) {
     own_count += read_record(file, index) == rank + 1;
@@ -90,8 +108,8 @@ int main(int argument_count, char** arguments) {
   MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
   for (int round = 0; round < kRoundCount; ++round) {
     write_records(rank);
-    MPI_File file = open_file(MPI_MODE_RDWR);
-    verify_records_after_preallocation(file, rank, rank_count);
+    MPI_File file = open_file(MPI_COMM_WORLD, MPI_MODE_RDWR);
+    verify_records_after_preallocation(file, rank, rank_count, strcmp(arguments[1], "ompio") != 0);
     verify_atomic_mode(file, rank, rank_count);
     close_file(file);
   }
