@@ -76,6 +76,7 @@ static void verify_records_after_preallocation(MPI_File file, int rank, int rank
   CHECK(size == kRecordSize * (unordered_count + rank_count));
   MPI_Barrier(MPI_COMM_WORLD);
   preallocate_file(file, 2 * size, rank, is_collective);
+  MPI_File_sync(file);  // For consistency, MPI counts a preallocation as a write.
   MPI_Barrier(MPI_COMM_WORLD);
   MPI_Offset new_size;
   MPI_File_get_size(file, &new_size);
