@@ -288,18 +288,21 @@ def test_truncate_ends_the_loss_of_an_unresponsive_writer(machines: Machines,
         assert (machines.paths[1] / "state").read_bytes() == b"restarted"
 
 
-@pytest.mark.parametrize("handle_count, delay_seconds", [(1, 0), (16, 6), pytest.param(
+@pytest.mark.parametrize("writer_count, delay_seconds", [(1, 0), (16, 6), pytest.param(
     16, 0, marks=pytest.mark.xfail(strict=True, raises=AssertionError,
                                    reason="of 17 writers, only overdue ones are flushed"))])
 def test_truncate_after_a_power_loss_ends_the_loss(
-        start_cluster: Callable[..., Cluster], handle_count: int, delay_seconds: int) -> None:
+        start_cluster: Callable[..., Cluster], writer_count: int, delay_seconds: int) -> None:
     cluster = start_cluster(data_servers=2, lease="15s")
-    client, writer = cluster.start_client(), cluster.start_client("writer")
-    for _ in range(handle_count):
+    client = cluster.start_client()
+    writers = [cluster.start_client("writer") for _ in range(writer_count)]
+    for writer in writers:
         writer.open_file("/new", "w").append(b"first")
     file = client.open_file("/new", "w")
     file.append(b"second")
-    with pause_process(writer.process.pid):
+    with contextlib.ExitStack() as stack:
+        for writer in writers:
+            stack.enter_context(pause_process(writer.process.pid))
         time.sleep(delay_seconds)
         file.truncate(0)
         file.close()

@@ -24,9 +24,9 @@ def fail_over(cluster):
 
 
 def open_idle_handles(cluster, client_count):
-    """Each client opens 250 handles on 50 files."""
+    """Each client opens the same 250 files, and gets one layout of each."""
     def open_handles(client):
-        return [client.open_file(f"/idle{index % 50}", "w") for index in range(250)]
+        return [client.open_file(f"/idle{index}", "w") for index in range(250)]
 
     clients = [cluster.start_client("client-holder") for _ in range(client_count)]
     with concurrent.futures.ThreadPoolExecutor(client_count) as pool:
@@ -76,14 +76,14 @@ def test_clients_keep_their_layouts_through_a_failover(start_cluster, is_soak, f
 
 def test_one_client_keeps_many_layouts_through_a_failover(cluster, is_soak):
     holder = cluster.start_client()
-    handles = [holder.open_file(f"/idle{index % 50}", "w")
+    handles = [holder.open_file(f"/idle{index}", "w")
                for index in range(50000 if is_soak else 500)]
     handles[-1].write(0, b"uncommitted")
     fail_over(cluster)
     status = cluster.wait_for_status(lambda status: not status["in_grace"], "grace ends")
     assert status["layout_count"] == len(handles)
     handles[-1].close()
-    assert cluster.start_client().read_file("/idle49") == b"uncommitted"
+    assert cluster.start_client().read_file(f"/idle{len(handles) - 1}") == b"uncommitted"
 
 
 def test_clients_keep_their_writes_through_an_outage_longer_than_the_lease(start_cluster):

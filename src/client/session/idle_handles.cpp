@@ -37,8 +37,12 @@ void IdleHandles::add_handle(OpenResult opened, const pb::Credentials& credentia
                  Timer(runtime_, timeout, [this, key] { entries_.erase(std::tuple(key)); })});
 }
 
-void IdleHandles::close_writable_handles() {
-  std::erase_if(entries_, [](const auto& entry) { return is_writable(entry.second.opened); });
+void IdleHandles::close_writable_handles(std::optional<FileId> file_id) {
+  auto position = entries_.lower_bound({file_id.value_or(0), 0, 0});
+  while (position != entries_.end() && (!file_id || std::get<0>(position->first) == *file_id)) {
+    position =
+        is_writable(position->second.opened) ? entries_.erase(position) : std::next(position);
+  }
 }
 
 bool IdleHandles::has_handle(FileId file_id) const {

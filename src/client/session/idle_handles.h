@@ -23,7 +23,8 @@ class IdleHandles {
   // if that is 0, a directory lease shows that a new OPEN would have the same result.
   std::optional<OpenResult> take_handle(const pb::Open::Request& request,
                                         LayoutId prefetched_layout_id);
-  void close_writable_handles();
+  // Those of `file_id`, or else of all files.
+  void close_writable_handles(std::optional<FileId> file_id = std::nullopt);
   [[nodiscard]] bool has_handle(FileId file_id) const;
   [[nodiscard]] bool is_full() const { return entries_.size() >= kMaxCount; }
 

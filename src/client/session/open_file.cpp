@@ -56,7 +56,7 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
   }
   ~OpenFile() override {
     shared_->remove_descriptor(*this);
-    if (!shared_->has_descriptors() && use_.hand_over_close()) shared_->abandon();
+    if (shared_->get_descriptor_count() == 0 && use_.hand_over_close()) shared_->abandon();
     if (options_.lock_owner) file_->has_lost_locks.erase(*options_.lock_owner);
   }
 
@@ -285,6 +285,10 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
     std::optional<ActivityRecorder::Timer> timer;
     if (has_uncommitted_writes(*cursor))
       timer.emplace(session_.get_activity(), label_, pb::CALL_COMMIT);
+    // A lookup whose open never comes must not keep the layout beyond the last close.
+    if (shared_->get_descriptor_count() == 1) {
+      session_.get_idle_handles().close_writable_handles(get_file_id());
+    }
     if (use_.hand_over_close()) co_await shared_->close();
     const Status status = co_await commit_stream(*cursor, CommitTiming::kWithOtherDescriptors);
     shared_->remove_descriptor(*this);

@@ -39,6 +39,7 @@ class SessionState {
   ActivityRecorder& get_activity() { return activity_; }
   HeldLocks& get_locks() { return locks_; }
   UnlockRetrier& get_unlock_retrier() { return unlock_retrier_; }
+  IdleHandles& get_idle_handles() { return idle_handles_; }
   JoinableHandles& get_joinable_handles() { return joinable_handles_; }
   LossReporter& get_loss_reporter() { return loss_reporter_; }
   // For a call that is about to fail for a loss: waits until it is reported, and briefly until its

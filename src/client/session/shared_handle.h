@@ -85,7 +85,7 @@ class SharedHandle {
   Task<> close();
   // Aborts the uncommitted writes in the background.
   void abandon();
-  [[nodiscard]] bool has_descriptors() const { return !descriptors_.empty(); }
+  [[nodiscard]] size_t get_descriptor_count() const { return descriptors_.size(); }
 
  private:
   [[nodiscard]] bool has_usable_descriptor() const;

@@ -303,6 +303,12 @@ TEST_F(SharedWriterScenario, UnusedLayoutOfALookupClosesBeforeADisconnect) {
   EXPECT_FALSE(get_attributes().may_be_incomplete());
 }
 
+TEST_F(SharedWriterScenario, UnusedLookupDoesNotOutlastTheLastClose) {
+  ASSERT_NE(open_path(get_session()).layout().layout_id(), 0);
+  ASSERT_THAT(run_task(first->file->close_file()), is_ok());
+  EXPECT_EQ(get_status().layout_count(), 0);
+}
+
 TEST_F(SharedWriterScenario, UnusedLayoutOfALookupClosesCleanly) {
   ASSERT_NE(open_path(*connect_client().machine.get_session()).layout().layout_id(), 0);
   EXPECT_EQ(get_status().layout_count(), 2);
