@@ -330,6 +330,8 @@ std::optional<Placement> ReplicaTracker::plan_merges(const File& file) {
         }
       }
       record_sync(file, index, source_id);
+      // Otherwise the first copy from it would mark the other targets as unmerged again.
+      recovery.synced_incarnations.insert(term_.state.get_server(source_id).incarnation());
       restart_copies(stripe, source_id, epoch);
     }
     if (stripe == file.placement.stripes[index]) continue;
