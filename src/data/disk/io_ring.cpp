@@ -25,34 +25,44 @@ Result<std::unique_ptr<IoRing>> IoRing::create(RealRuntime& runtime) {
   return std::unique_ptr<IoRing>(new IoRing(runtime, ring));
 }
 
-IoRing::IoRing(RealRuntime& runtime, const io_uring& ring)
-    : runtime_(runtime), ring_(ring), wakeup_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  LEASEFS_CHECK(wakeup_descriptor_ >= 0);
+IoRing::Wakeups::Wakeups() : descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  LEASEFS_CHECK(descriptor >= 0);
+}
+
+IoRing::Wakeups::~Wakeups() {
+  close(descriptor);
+}
+
+void IoRing::Wakeups::wake_thread(Wait wait) {
+  if (wait == Wait::kRing) eventfd_write(descriptor, 1);
+  if (wait == Wait::kSignal) idle_signal.notify();
+}
+
+IoRing::IoRing(RealRuntime& runtime, const io_uring& ring) : runtime_(runtime), ring_(ring) {
   thread_ = start_background_thread("leasefs-disk", [this] { run_ring(); });
 }
 
 IoRing::~IoRing() {
-  MutexLock lock(mutex_);
-  is_stopping_ = true;
-  const Wait wait = std::exchange(wait_, Wait::kNone);
-  lock.unlock();
-  wake_thread(wait);
+  {
+    const MutexLock lock(mutex_);
+    is_stopping_ = true;
+  }
+  wakeups_->wake_thread(Wait::kRing);
+  wakeups_->wake_thread(Wait::kSignal);
   thread_.join();
   io_uring_queue_exit(&ring_);
-  close(wakeup_descriptor_);
 }
 
 void IoRing::submit_operation(std::unique_ptr<Operation> operation) {
-  MutexLock lock(mutex_);
-  const Wait wait = std::exchange(wait_, Wait::kNone);
-  queue_.push_back(std::move(operation));
-  lock.unlock();
-  wake_thread(wait);
+  if (const Wait wait = queue_operation(std::move(operation)); wait != Wait::kNone) {
+    runtime_.defer_wakeup([wakeups = wakeups_, wait] { wakeups->wake_thread(wait); });
+  }
 }
 
-void IoRing::wake_thread(Wait wait) {
-  if (wait == Wait::kRing) eventfd_write(wakeup_descriptor_, 1);
-  if (wait == Wait::kSignal) idle_wakeup_.notify();
+IoRing::Wait IoRing::queue_operation(std::unique_ptr<Operation> operation) {
+  const MutexLock lock(mutex_);
+  queue_.push_back(std::move(operation));
+  return std::exchange(wait_, Wait::kNone);
 }
 
 void IoRing::run_ring() {
@@ -67,7 +77,7 @@ void IoRing::run_ring() {
       if (is_stopping_) return;
       wait_ = Wait::kSignal;
       lock.unlock();
-      idle_wakeup_.wait();
+      wakeups_->idle_signal.wait();
       continue;
     }
     // One entry stays free for the wakeup.
@@ -89,7 +99,7 @@ void IoRing::run_ring() {
     }
     if (!std::exchange(is_wakeup_armed_, true)) {
       io_uring_sqe* entry = io_uring_get_sqe(&ring_);
-      io_uring_prep_poll_add(entry, wakeup_descriptor_, POLLIN);
+      io_uring_prep_poll_add(entry, wakeups_->descriptor, POLLIN);
       io_uring_sqe_set_data(entry, nullptr);
     }
     const int result = io_uring_submit_and_wait(&ring_, can_submit_more ? 0 : 1);
@@ -109,7 +119,7 @@ void IoRing::reap_completions() {
       completions.emplace_back(operation, entry->res);
     } else {
       eventfd_t wakeup_count = 0;
-      eventfd_read(wakeup_descriptor_, &wakeup_count);
+      eventfd_read(wakeups_->descriptor, &wakeup_count);
       is_wakeup_armed_ = false;
     }
     io_uring_cqe_seen(&ring_, entry);
@@ -126,7 +136,7 @@ void IoRing::reap_completions() {
       result = size < 0 ? -errno : static_cast<int>(size);
     }
     if (result == -EINTR || result == -EAGAIN || !operation->handle_completion(result)) {
-      submit_operation(std::move(operation));
+      queue_operation(std::move(operation));
     } else {
       finished.push_back(std::move(operation));
     }

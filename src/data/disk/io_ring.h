@@ -32,7 +32,7 @@ class IoRing {
   // Waits for the submitted operations.
   ~IoRing();
 
-  // Thread-safe.
+  // Called under the runtime's mutex. The ring's thread is woken after that is released.
   void submit_operation(std::unique_ptr<Operation> operation);
 
  private:
@@ -40,16 +40,28 @@ class IoRing {
   // that as I/O wait.
   enum class Wait : uint8_t { kNone, kRing, kSignal };
 
+  // A deferred wakeup may outlive the ring.
+  struct Wakeups {
+    Wakeups();
+    Wakeups(const Wakeups&) = delete;
+    ~Wakeups();
+
+    void wake_thread(Wait wait);
+
+    const int descriptor;
+    ThreadSignal idle_signal;
+  };
+
   IoRing(RealRuntime& runtime, const io_uring& ring);
 
   void run_ring();
   void reap_completions();
-  void wake_thread(Wait wait);
+  // Returns the wait that the caller must end.
+  Wait queue_operation(std::unique_ptr<Operation> operation);
 
   RealRuntime& runtime_;
   io_uring ring_;
-  const int wakeup_descriptor_;
-  ThreadSignal idle_wakeup_;
+  const std::shared_ptr<Wakeups> wakeups_ = std::make_shared<Wakeups>();
 
   Mutex mutex_;
   std::deque<std::unique_ptr<Operation>> queue_ ABSL_GUARDED_BY(mutex_);

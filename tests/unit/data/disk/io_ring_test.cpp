@@ -20,11 +20,8 @@ class NullOperation final : public IoRing::Operation {
     io_uring_prep_nop(&entry);
   }
   ssize_t run_system_call() override { return 0; }
-  void deliver_result() override {}
-  bool handle_completion(int /*result*/) override {
-    on_completion_();
-    return true;
-  }
+  void deliver_result() override { on_completion_(); }
+  bool handle_completion(int /*result*/) override { return true; }
 
  private:
   int& submitted_count_;
@@ -44,12 +41,14 @@ TEST(IoRingTest, ReapsCompletionsWhileItSubmitsABurst) {
   };
   const std::unique_ptr<IoRing> ring = IoRing::create(runtime).value();
   // From a completion, so that the ring's thread finds the whole burst queued.
-  ring->submit_operation(std::make_unique<NullOperation>(submitted_count, [&] {
-    count_completion();
-    for (int index = 0; index < kBurstSize; ++index) {
-      ring->submit_operation(std::make_unique<NullOperation>(submitted_count, count_completion));
-    }
-  }));
+  runtime.run_locked([&] {
+    ring->submit_operation(std::make_unique<NullOperation>(submitted_count, [&] {
+      count_completion();
+      for (int index = 0; index < kBurstSize; ++index) {
+        ring->submit_operation(std::make_unique<NullOperation>(submitted_count, count_completion));
+      }
+    }));
+  });
   finished.wait();
   EXPECT_LE(max_unreaped_count, 16);
 }
@@ -81,7 +80,8 @@ void sync_at_thread_limit() {
   LEASEFS_CHECK(geteuid() != 0 || setuid(kUnprivilegedUserId) == 0);
   LEASEFS_CHECK(setrlimit(RLIMIT_NPROC, &no_threads) == 0);
   std::promise<int> result;
-  ring->submit_operation(std::make_unique<MemorySyncOperation>(result));
+  runtime.run_locked(
+      [&] { ring->submit_operation(std::make_unique<MemorySyncOperation>(result)); });
   _exit(-result.get_future().get());
 }
 
