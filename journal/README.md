@@ -93,6 +93,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [compaction-under-writes](compaction-under-writes.md) | Copy in passes; since replaced by segments | Continuous overwrites use at most 162 MiB per server, where they had filled 512 |
 | [segments](segments.md) | Bounded segment files, an index per segment, and a manifest | Space comes back without room for a second copy |
 | [several-disks](several-disks.md) | One store per disk behind a router; a failed disk starts a new incarnation | It costs only its own replicas, and is replaced without a restart |
+| [data-server-scaling](data-server-scaling.md) | Network threads check and encode WRITEs; no payload is copied under the lock | 213,000 to 273,000 batches of 4 kB per second on four cores, and no more on eight |
 | [data-server-cpu](data-server-cpu.md) | Disk threads preempt no other; a socket wakes its thread once per 256 KiB | 79 us per strided WRITE, from 119; about 2 GB per core-second for large ones |
 | [holes](holes.md) | Commits carry their byte counts, and a READ can return a map of the data | Copies stay sparse, and `stat` asks no data server |
 
@@ -106,6 +107,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [write-reservations](write-reservations.md) | A client asks before a large write | 400 GiB finish in 50 s, where they had collapsed |
 | [receive-window](receive-window.md) | Reverted | It cost 4 to 14% of the stall on separate machines |
 | [separate-machines](separate-machines.md) | No sealing by age while the window is full | Half as many WRITEs for strided records |
+| [combined-writes](combined-writes.md) | One WRITE for all waiting batches of a server; bulk WRITEs share clock queries and syncs | A third of the WRITEs for strided records |
 | [small-batches](small-batches.md) | Tiny batches wait for the commit, and leave in groups | 262 B records in 28 s, from 93 s or a lost lease |
 | [write-batching](write-batching.md) | Batches are lists of blocks, sealed by age | 40% less server CPU time for grids |
 | [compression](compression.md) | Blocks of 32 KiB, split into byte planes, with zstd 1; the server decides who decompresses | WRF output behind links stalls for 4.1 to 4.2 s, where incompressible data takes 8.2 to 8.5; halves the rate of a processor-bound strided read |
