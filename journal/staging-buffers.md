@@ -60,6 +60,12 @@ most its ring.
 its layout, so one rank's ordinary call would have made all others wait. It now exceeds only the leased ones. An ordinary call that has returned lies a margin
 in the past anyway, and even and odd stamps keep a running one from a tie.
 
+The first version saturated the metadata server with 100 mounts of 128 ranks, at 5 ms per request. It joined equal rows first, so two lines of tiles claimed other mounts'
+columns, were refused, and fell apart for good into 128 patterns. One wide pattern made every search scan the whole index. A trim shortened one rank's window, and sent a
+request at once. Now columns are joined only within a line, the index is grouped by width, and a trim applies to all members. Requests are spaced by their size, and
+patterns beyond the first 8 share a budget of a tenth of the thread. In the simulator, 25 clients of 128 drifting ranks send 1,905 requests of 16 patterns, whose searches take
+about 30 us each, and a rank waits 7 times.
+
 **Memory.** Rings have 64 KiB to 1 MiB, and together at most half of `write_buffer`. A call that gets none takes the old path. A revocation drains whether or not
 the write buffer has room, so a new authorization waits for room; otherwise a loop of `stat` calls would lift the limit.
 
@@ -91,8 +97,8 @@ which B's precedes A's would look the same to every node. A rank's first pass ov
 once and in parallel:
 
 - The wait holds no thread and no lock, so the ranks of a mount overlap theirs.
-- Pieces match a stride now and then by chance. One such lease raised the file's margin, and tripled everyone's wait for 2 s. After 16 unpredicted calls, a rank now
-  needs 16 matches in a row.
+- Pieces match a stride now and then by chance. One such lease raised the file's margin, and tripled everyone's wait for 2 s. A rank now needs one match
+  in a row for two unpredicted calls, up to 16. A first version began that only after 16 calls, and still had such a lease in 3 of 4 runs of 32 ranks.
 
 One rank still makes only about one call per round trip. E3SM repeats one decomposition for hundreds of variables, so a lease on a learned list of pieces would remove
 the wait from the second variable on. The metadata server would have to index millions of pieces, and that was not built.

@@ -15,9 +15,10 @@ constexpr uint64_t kWindowFactor = 32;
 // A request counts as useful once this many calls have been covered after it.
 constexpr uint64_t kUsefulCallCount = 8;
 constexpr uint64_t kMaxRequiredMatchCount = 256;
-// After this many unpredicted ranges, a stream needs as many matches. The pieces of an unstructured
-// mesh match now and then by chance, and a lease would make all other pieces wait for the margin.
-constexpr uint64_t kIrregularMissCount = 16;
+// A stream needs one match for two unpredicted ranges, up to this many. The pieces of an
+// unstructured mesh match now and then by chance, and a lease would make all other pieces wait for
+// the margin.
+constexpr uint64_t kMaxMatchCountForMisses = 16;
 // Calls of this size ask for a lease only beyond that many per second and client. Fewer wait for
 // the data servers rather than for the clock, and a request costs about as much as the waits that
 // it saves.
@@ -48,9 +49,9 @@ bool StampLease::Stream::covers(ByteRange range) const {
 
 void StampLease::Stream::record_range(ByteRange range) {
   detector_.record_range(range);
-  if (detector_.get_match_count() == 0 && ++miss_count_ == kIrregularMissCount) {
-    required_match_count_ = std::max(required_match_count_, kIrregularMissCount);
-  }
+  if (detector_.get_match_count() > 0) return;
+  required_match_count_ =
+      std::max(required_match_count_, std::min(miss_count_++ / 2, kMaxMatchCountForMisses));
 }
 
 void StampLease::Stream::record_coverage(bool is_covered) {
