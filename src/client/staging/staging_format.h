@@ -223,7 +223,7 @@ static inline bool leasefs_publish_record(struct leasefs_staging_header* header,
   const uint64_t count =
       call->has_ordinary_wait ? LEASEFS_STAGING_LOAD(header->waiting_call_count) + 1 : 0;
   __atomic_store_n(&header->waiting_call_count, count, __ATOMIC_RELAXED);
-  if (count > 0 && (count <= 4 || (count & (count - 1)) == 0)) call->requests_drain = true;
+  if (count > 0 && (count <= 16 || (count & (count - 1)) == 0)) call->requests_drain = true;
   return true;
 }
 
