@@ -15,6 +15,7 @@ from applications.mpi_jobs import make_mpi_command, verify_checkpoint
 from applications.record_writer import RECORD_SIZE, count_valid_records
 from applications.scenarios import interception, processes, sizes
 from applications.system_calls import expect_error
+from applications.test_request_counts import count_requests
 from support.build import BINARY, LIBRARY_BUILD_DIRECTORY, REPOSITORY
 from support.interception import (LIBRARY, add_interception, count_write_calls, list_shared_ranges,
                                   remove_interception)
@@ -96,6 +97,13 @@ def test_idle_writer_is_committed_and_keeps_no_memory_of_the_mount(machines):
                              "writer.write_series()")
     wait_until(lambda: not list_shared_ranges(daemon_id), "the credits are unmapped")
     assert count_valid_records(remote_path) > record_count
+
+
+def test_read_of_a_staged_extension_takes_no_request(machines):
+    with start_writer(machines.paths[0] / "file") as writer:
+        line = ("writer.write_series(); index = writer.record_count - 1; "
+                "assert os.pread(descriptor, 2000, index * RECORD_SIZE) == make_record(index)")
+        assert count_requests(machines.cluster, execute_successfully, writer, line) == 0
 
 
 def test_process_that_overwrites_its_memory_loses_no_write_of_another(machines):

@@ -33,6 +33,9 @@ struct RegionTable {
   std::atomic<bool> may_have_regions = false;
   // Set once the kernel's cached size may lack a staged write.
   std::atomic<bool> may_have_outdated_size = false;
+  // Set while regions may extend the file. Each use of that size is then announced, so a read need
+  // not update it.
+  std::atomic<bool> is_size_use_announced = false;
   // Set by the first mmap() through the library. No region extends the file afterwards.
   std::atomic<bool> may_be_mapped = false;
 };

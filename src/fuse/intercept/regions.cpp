@@ -56,7 +56,9 @@ void permit_extension(FileSystem& file_system, Region& region) {
   region.may_extend = std::ranges::all_of(
       file_system.open_files.list_handles(region.handle->file_id),
       [](const auto& other) { return other->is_intercepted && !other->is_append; });
-  if (region.may_extend) table.may_have_outdated_size = true;
+  if (!region.may_extend) return;
+  table.may_have_outdated_size = true;
+  table.is_size_use_announced = true;
 }
 
 void inspect_openers(FileSystem& file_system, const FuseHandle& handle) {
@@ -77,6 +79,7 @@ Status stop_extensions(const Request& request, FuseHandle& handle) {
   table.may_be_mapped = true;
   end_regions(request.get_file_system(), table,
               [](const Region& region) { return region.may_extend; });
+  table.is_size_use_announced = false;
   RETURN_IF_ERROR(update_outdated_size(request, handle));
   table.may_have_outdated_size = false;
   return {};
@@ -272,6 +275,7 @@ Status end_regions_for_open(const Request& request, FuseHandle& handle) {
     return (uses_cached_size && region.may_extend) ||
            (handle.is_writable && region.process_id == handle.opening_process_id);
   });
+  if (uses_cached_size) table.is_size_use_announced = false;
   return uses_cached_size && !handle.is_truncating ? update_outdated_size(request, handle)
                                                    : Status();
 }

@@ -69,6 +69,7 @@ Status serve_read(const Request& request, size_t size, off_t offset, fuse_file_i
   // The program may go on to store into the bytes that it has read.
   const size_t byte_count = get_total_size(*buffers);
   if (!fills_page_cache && byte_count > 0 && handle.inode->may_allow_stores() &&
+      !handle.inode->region_table.is_size_use_announced &&
       handle.inode->kernel_size.may_be_below(offset + byte_count)) {
     RETURN_IF_ERROR(update_kernel_size(request, handle, InodeLock::kUnknown));
   }
