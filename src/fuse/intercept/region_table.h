@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <memory>
+#include <vector>
 
 namespace leasefs::client {
 class StagingBuffer;
@@ -26,7 +27,7 @@ struct Region {
 struct RegionTable {
   // These two are guarded by the client's runtime.
   absl::flat_hash_map<uint64_t, Region> regions;  // By id.
-  size_t attached_count = 0;                      // Including those that have ended.
+  std::vector<const Region*> new_regions;         // Those that wait for their buffers.
 
   // Set before the conditions of a new region are checked, so a thread that changes one of them and
   // then finds this false has nothing to end.

@@ -1,9 +1,11 @@
 #include "fuse/intercept/regions.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include <cstring>
+#include <set>
 
 #include "client/staging/staging_lanes.h"
 #include "fuse/intercept/shared_memory.h"
@@ -99,14 +101,37 @@ ByteRange get_write_range(const InterceptRequest& message) {
   return {message.offset, message.offset + std::max<uint64_t>(message.length, 1)};
 }
 
+// Runs on the runtime.
+bool has_attached_buffer(const Region& region) {
+  const auto buffer = region.buffer.lock();
+  return buffer && buffer->is_attached();
+}
+
+// Runs on the runtime. The client keeps the write pattern and stamp lease of each lane, so a region
+// takes over those of the one that it replaces.
+size_t select_lane(RegionTable& table, const FuseHandle& handle) {
+  absl::erase_if(table.regions,
+                 [](const auto& entry) { return !has_attached_buffer(entry.second); });
+  std::set<size_t> used_indexes;
+  const auto add_lane = [&](const Region& region) {
+    if (region.handle == &handle) used_indexes.insert(region.lane_index);
+  };
+  for (const auto& [id, region] : table.regions) add_lane(region);
+  for (const Region* region : table.new_regions) add_lane(*region);
+  size_t index = client::StagingLanes::kLaneCount;
+  while (used_indexes.contains(index)) ++index;
+  return index;
+}
+
 // Returns the memory of the region and of the credits.
 Task<Result<std::array<Buffer, 2>>> create_region(FileSystem& file_system, Region region,
                                                   InterceptRequest& message,
                                                   uint64_t lock_loss_count) {
   FuseHandle& handle = *region.handle;
   RegionTable& table = handle.inode->region_table;
-  absl::erase_if(table.regions, [](const auto& entry) { return entry.second.buffer.expired(); });
-  region.lane_index = client::StagingLanes::kLaneCount + table.attached_count++;
+  region.lane_index = select_lane(table, handle);
+  table.new_regions.push_back(&region);
+  const absl::Cleanup on_exit = [&] { std::erase(table.new_regions, &region); };
   Buffer memory;
   const auto buffer = co_await handle.file->authorize_buffer(
       {.lane_index = region.lane_index,
@@ -121,7 +146,7 @@ Task<Result<std::array<Buffer, 2>>> create_region(FileSystem& file_system, Regio
            }});
   Status status = check_handle_may_stage(handle);
   // A later loss of locks ends the layout, and with it the buffer.
-  if (!buffer || file_system.session.get_lock_loss_count() != lock_loss_count ||
+  if (!buffer || memory.empty() || file_system.session.get_lock_loss_count() != lock_loss_count ||
       table.regions.contains(message.region_id)) {
     status = refuse_staging("no buffer is authorized");
   }
@@ -163,9 +188,9 @@ Status attach_region(const Request& request, FuseHandle& handle, InterceptReques
 Region* find_region(const FuseHandle& handle, uint64_t region_id) {
   auto& regions = handle.inode->region_table.regions;
   const auto position = regions.find(region_id);
-  if (position == regions.end() || position->second.handle != &handle) return nullptr;
-  const auto buffer = position->second.buffer.lock();
-  return buffer && buffer->is_attached() ? &position->second : nullptr;
+  const bool is_valid = position != regions.end() && position->second.handle == &handle &&
+                        has_attached_buffer(position->second);
+  return is_valid ? &position->second : nullptr;
 }
 
 Task<Status> authorize_region(FileSystem& file_system, FuseHandle& handle,
