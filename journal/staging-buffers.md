@@ -99,7 +99,8 @@ once and in parallel:
 - The wait holds no thread and no lock, so the ranks of a mount overlap theirs.
 - Pieces match a stride now and then by chance. One such lease raised the file's margin, and tripled everyone's wait for 2 s. A rank now needs one match
   in a row for two unpredicted calls, up to 16.
-- Not solved: a mesh whose first piece starts where an earlier file's pattern did gets that pattern's lease from the cache. The margin then lasts about 2 s.
+- A mesh whose first piece started where an earlier file's pattern did got that pattern's lease from the cache, and ran at a quarter of its rate. The piece must now have
+  the same length too. If it has by chance, the margin still lasts about 2 s.
 
 One rank still makes only about one call per round trip. E3SM repeats one decomposition for hundreds of variables, so a lease on a learned list of pieces would remove
 the wait from the second variable on. The metadata server would have to index millions of pieces, and that was not built.

@@ -12,7 +12,8 @@ class PatternCache {
  public:
   struct Entry {
     WritePatterns patterns;
-    uint64_t length = 0;  // How far beyond its origin the first pattern was followed.
+    uint64_t length = 0;        // How far beyond its origin the first pattern was followed.
+    uint64_t range_length = 0;  // Of one of the ranges that followed it.
   };
 
   // Replaces the entry whose first pattern has the same origin. A full cache starts anew.

@@ -28,7 +28,7 @@ void PatternDetector::record_range(ByteRange range) {
     ++match_count_;
     if (match_count_ >= kMinCachedMatchCount && std::has_single_bit(match_count_)) {
       const WritePattern& first = prediction_.front();
-      cache_.add_entry({prediction_, first.window.offset - first.origin});
+      cache_.add_entry({prediction_, first.window.offset - first.origin, range.end - range.offset});
     }
   } else if (use_cached_prediction(range)) {
     match_count_ = 1;
@@ -41,6 +41,9 @@ void PatternDetector::record_range(ByteRange range) {
 bool PatternDetector::use_cached_prediction(ByteRange range) {
   std::optional<PatternCache::Entry> entry = cache_.take_entry(range.offset);
   if (!entry) return false;
+  // Files of another shape often start at the same offset, after a header of the same size.
+  const uint64_t length = range.end - range.offset;
+  if (length != entry->range_length && length != entry->patterns.front().row_length) return false;
   prediction_ = std::move(entry->patterns);
   expected_length_ = entry->length;
   for (WritePattern& pattern : prediction_) pattern.window.offset = pattern.origin;

@@ -235,6 +235,19 @@ TEST_F(StagingScenario, IrregularPiecesWaitForOneClockIntervalAndSendNoRequest) 
   EXPECT_EQ(read_file(), content_);
 }
 
+TEST_F(StagingScenario, PieceOfAnotherLengthDoesNotRequestTheCachedPatternOfItsOffset) {
+  add_client();
+  for (uint64_t index = 0; index < 20; ++index) write_piece(*ranks_[0], index);
+  ASSERT_THAT(run_task(ranks_[0]->file->close_file()), is_ok());
+  ASSERT_THAT(run_task(open_file(*ranks_[0])), is_ok());
+  size_t request_count = 0;
+  cluster.get_monitor().observe_requests<pb::LeaseStamps>(
+      [&](const auto&, const auto&) { ++request_count; });
+  ASSERT_THAT(run_task(ranks_[0]->write_text(0, "piece")), is_ok());
+  sync_ranks();
+  EXPECT_EQ(request_count, 0);
+}
+
 TEST_F(StagingScenario, CallersWaitWhileNoBatchIsAcknowledgedAlthoughTheSizeIsPolled) {
   constexpr uint64_t kRecordSize = 32 * kKiB;
   client::File& file = ranks_[0]->file->get_file();
