@@ -4,11 +4,9 @@
 
 #include "intercept/open_file.h"
 
-// True if the call should go to the kernel without a look at `descriptor`, which has long been on
-// another file system.
-bool should_skip_descriptor(int descriptor);
-// Call it if identify_file() has failed, with a null `file`, or if a request has given ENOTTY.
-void record_foreign_file(int descriptor, const struct OpenFile* file);
+// Call it if a request has given ENOTTY.
+void record_foreign_file(const struct OpenFile* file);
+bool is_foreign_file(const struct OpenFile* file);
 
 // Counts a write that needs a new region or permission, and returns true if it should ask for it:
 // the second such write does, the fourth, the eighth and so on, and then every 64th.

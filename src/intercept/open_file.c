@@ -36,19 +36,18 @@ int send_request(int descriptor, struct leasefs_intercept_request* request) {
   return start_time <= request->time && request->time <= read_clock() ? 0 : ENOTTY;
 }
 
-static void send_size_request(int descriptor, enum leasefs_intercept_operation operation) {
+static bool send_size_request(int descriptor, enum leasefs_intercept_operation operation) {
   const int saved_errno = errno;
   struct OpenFile file;
   struct leasefs_intercept_request request = {.operation = operation};
-  if (identify_file(descriptor, &file)) {
-    while (send_request(descriptor, &request) == EINTR) {
-    }
-  }
+  int error_number = identify_file(descriptor, &file) ? EINTR : ENOTTY;
+  while (error_number == EINTR) error_number = send_request(descriptor, &request);
   errno = saved_errno;
+  return error_number != ENOTTY;
 }
 
-void update_cached_size(int descriptor) {
-  send_size_request(descriptor, LEASEFS_INTERCEPT_UPDATE_SIZE);
+bool update_cached_size(int descriptor) {
+  return send_size_request(descriptor, LEASEFS_INTERCEPT_UPDATE_SIZE);
 }
 
 void prepare_mapping(int descriptor) {

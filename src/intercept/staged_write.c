@@ -184,7 +184,7 @@ static enum Outcome stage_write(struct WriteState* state) {
     struct leasefs_intercept_request request = make_request(state);
     int error_number = 0;
     region = attach_region(&state->file, &request, &error_number);
-    if (error_number == ENOTTY) record_foreign_file(state->file.descriptor, &state->file);
+    if (error_number == ENOTTY) record_foreign_file(&state->file);
     if (region == NULL) return error_number == EINTR ? kInterrupted : kNeedsSystemCall;
     record_granted_request(&state->file);
   }
@@ -208,12 +208,14 @@ static void wait_for_ordering(const struct leasefs_staging_call* record) {
   }
 }
 
-// The kernel places an append at its cached size, and the mount may take any write there for one.
+// The kernel places an append at its cached size, which any descriptor may have left outdated. The
+// mount may take another write there for an append too.
 static bool uses_cached_size(const struct WriteState* state) {
   const struct WriteCall* call = state->call;
   if ((call->flags & RWF_APPEND) != 0 || (read_status_flags(call->descriptor) & O_APPEND) != 0) {
     return true;
   }
+  if (!has_staged_extension(&state->file)) return false;
   const off_t offset = state->has_advanced_file_offset ? (off_t)state->offset
                        : call->uses_file_offset        ? move_file_offset(call->descriptor, 0)
                                                        : call->offset;
@@ -231,11 +233,9 @@ static void restore_file_offset(const struct WriteState* state, ssize_t result) 
 }
 
 bool try_staged_write(const struct WriteCall* call, ssize_t* result) {
-  if (should_skip_descriptor(call->descriptor)) return false;
   int error_number = errno;
   struct WriteState state = {.call = call};
-  if (!identify_file(call->descriptor, &state.file)) {
-    record_foreign_file(call->descriptor, NULL);
+  if (!identify_file(call->descriptor, &state.file) || is_foreign_file(&state.file)) {
     errno = error_number;
     return false;
   }
@@ -252,8 +252,8 @@ bool try_staged_write(const struct WriteCall* call, ssize_t* result) {
     *result = -1;
     error_number = EINTR;
   } else {
-    if (has_staged_extension(&state.file) && uses_cached_size(&state)) {
-      update_cached_size(call->descriptor);
+    if (uses_cached_size(&state)) {
+      if (!update_cached_size(call->descriptor)) record_foreign_file(&state.file);
       record_staged_extension(&state.file, 0);  // The file may have been truncated.
     }
     if (state.has_advanced_file_offset) {

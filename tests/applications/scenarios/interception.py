@@ -206,6 +206,14 @@ def check_append_follows_staged_writes(first, second):
         assert (second / name).read_bytes() == data + b"end"
 
 
+def check_append_follows_staged_writes_of_another_descriptor(first):
+    with open_descriptor(first / "file") as descriptor, open_descriptor(first / "file") as appender:
+        size = len(write_rows(descriptor))
+        fcntl.fcntl(appender, fcntl.F_SETFL, os.O_APPEND)
+        os.write(appender, b"end")
+        assert os.lseek(appender, 0, os.SEEK_CUR) == size + 3
+
+
 def write_rows_through_kernel(descriptor, offset):
     data = os.urandom(1000)
     for start in range(0, len(data), 10):
