@@ -48,6 +48,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [grpc-resolver](grpc-resolver.md) | gRPC resolves names with `getaddrinfo` | No listening socket is shut down, as in one start of ten before |
 | [small-operations](small-operations.md) | Nothing; appends do not wait for more records | Only removals would have gained |
 | [fixed-cost](fixed-cost.md) | Queues per I/O thread; the only-writer recall skips the journal | 4,000 clients open, write and close in 0.53 s, from 0.84 |
+| [wide-commits](wide-commits.md) | Packed batch counts, one pending record per commit, and fewer probes on a full network | 16,000 commits of 800 stripes take 0.65 s of the thread, from 3.7 |
 | [replica-index](replica-index.md) | Counts of stripes per set of in-sync servers, in the replicated state | `status` is exact; with the cached scan, two disk replacements lost 3,873 of 50,000 files |
 | [etcd-bugs](etcd-bugs.md) | Refuse releases that lose data, and avoid the triggers of the other bugs | Debian's 3.4.23 stays usable |
 | [etcd-leader-disk](etcd-leader-disk.md) | Compare the members' syncs while appends are slow, and move the leadership | One slow disk no longer sets the pace of every open and commit |
@@ -136,6 +137,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [path-prefetch](path-prefetch.md) | The mount reads the path from the caller's system call, and resolves it with one request | Behind 2 ms, a `stat` takes 3.2 to 3.7 ms, from 13.5 to 16.7 |
 | [directory-leases](directory-leases.md) | Leases of 100 ms on the small, unchanged files of a directory | With soft layouts, behind 2 ms, `ls -l` is 10 times and an import twice as fast; a checkpoint waits for no holder |
 | [data-cache](data-cache.md) | Bytes are cached under their file's change count | Behind 2 ms, a repeated 4 KiB read takes 0.08 to 0.16 ms, from 3.1 to 3.6; filling the cache costs about 13% |
+| [restart-reads](restart-reads.md) | A file's descriptors prefetch together; a READ's reply replaces the probe | Strided records at 1.5 to 1.8 times the rate; a median of 6 ms beside a checkpoint, from 94 |
 | [fuse-signals](fuse-signals.md) | A monitor reads pending signals from `/proc`, and replies in place of the handler | A blocked process exits 0.32 s after SIGKILL, from 120 s |
 | [commit-by-age](commit-by-age.md) | A mount commits after 1 s without writes, and at an age of 15 s | An open log is visible and saved; no measurable change of the stall |
 | [lost-locks](lost-locks.md) | A lost lock stops all changes by the processes that had its file open | A paused holder cannot overwrite the data of the next one |
