@@ -42,6 +42,19 @@ Two failures matter only where they share a stripe: for 4 files on 200 servers, 
 One shard is then rebuilt, which takes up to 8 T / 20. That misses the target of 10% late in a long
 checkpoint. Summing the partial products along a chain of sources would need T / 20; it was not built.
 
+Measured with `tools/link_limited_stall.py --servers 40 --link-mib-s 8 --clients 80 --mounts 5 --pattern strided
+--erasure-coding 8+2 --at 0.8`, in turn, on 10 cores of a machine at a load average of about 100. The links allow 6.25 s.
+Every run was verified.
+
+| Event | Stall, s | Restart read during the rebuild, MiB/s |
+| --- | --- | --- |
+| None | 6.84, 6.81, 6.77 | 256, 262, 262 |
+| One server hangs | 7.12, 6.93, 6.95 | 167, 171, 174 |
+| Two are killed | 8.43, 8.69, 8.45 | 137, 146, 129 |
+| Two hang | 10.12, 9.13, 10.12 | 132, 142, 145 |
+
+The rebuild starts at the last close, so it competes with a read that follows at once.
+
 ## Groups
 
 | Option | Stripes on 200 servers | Triple failures that lose data | Sources of a rebuild |
