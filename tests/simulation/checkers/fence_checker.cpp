@@ -6,6 +6,7 @@
 
 #include "common/checksum.h"
 #include "protocol/erasure/batch_split.h"
+#include "protocol/erasure/fragment_geometry.h"
 #include "protocol/layout.pb.h"
 #include "protocol/open_request.h"
 #include "protocol/placement.h"
