@@ -46,3 +46,49 @@ so a program that rewrote one file with `O_TRUNC` lost them from the second time
 Each region also had a new lane, so a descriptor that paused left one stream of the stamp lease behind each time, and learned its pattern again.
 
 `write` takes its range with one `lseek(SEEK_CUR)`, which is atomic against other writers of the offset, after its record has got space. Only the opener's process stages such calls, so `(a; b) > log` never does.
+
+## Results
+
+One mount and its ranks on 8 cores of an idle AMD EPYC machine with 32; 8 data servers on tmpfs on the other cores; loopback, two mirrors, default settings. Files of 3 GiB, or 0.75 without the library, whose first nine tenths were verified.
+GB/s from the first call to the last close, in three runs that alternated the variants:
+
+| Ranks, file | 1 MiB calls | 47,008 B | With the library | Rows of 3,992 B | With the library |
+| --- | --- | --- | --- | --- | --- |
+| 32, size set | 4.08, 4.81, 4.76 | 2.79, 2.82, 2.90 | 4.06, 4.34, 4.03 | 0.78, 0.77, 1.01 | 2.91, 2.96, 3.12 |
+| 32, extended | 3.13, 3.12, 3.33 | 1.15, 1.17, 1.27 | 3.99, 3.97, 4.04 | 0.21, 0.20, 0.23 | 2.79, 2.87, 2.89 |
+| 128, size set | 2.29, 2.81, 4.07 | 2.14, 2.29, 2.28 | 2.95, 2.88, 3.07 | 0.67, 0.68, 0.73 | 2.06, 2.17, 2.18 |
+| 128, extended | 2.47, 2.86, 2.83 | 1.51, 1.54, 1.63 | 2.93, 3.02, 3.03 | 0.31, 0.30, 0.32 | 2.21, 2.11, 2.08 |
+| 32 on two mounts behind 200 us, size set | 0.99, 0.93, 0.96 | | 0.92, 0.93, 1.01 | | 0.95, 1.03, 1.05 |
+| The same, extended | 1.01, 1.08, 1.07 | | 0.89, 1.02, 1.02 | | 0.86, 1.02, 1.00 |
+
+The target was 70% of 1 MiB calls. Records of 47 kB meet it in every run, and so do rows that extend the file. **Rows in a file with its size set miss it:** 62 to 71% with 32 ranks, and 54 to 90% with 128.
+With 32 ranks the daemon needs 1.1 CPU-s per GB for any call size, and the callers 1.0 for rows against 0.15 for 1 MiB calls. The four checks are about half of that, and `MADV_POPULATE_READ` is the largest.
+With 128 ranks the rings have 256 KiB, and daemon and callers need 1.5 and 1.2. Behind 200 us every size gets the same rate, so the relay is probably the limit and those rows show little.
+
+The MPI example, with 8 ranks, 537 MB and Open MPI 4.1 with the packaged hints:
+
+| GB/s | Collective | Independent | Independent, with the library |
+| --- | --- | --- | --- |
+| ROMIO, MPI-IO | 0.85, 0.85, 0.95 | 0.58, 0.64, 0.70 | 1.70, 1.83, 1.90 |
+| ROMIO, PnetCDF | 0.96, 0.78, 0.83 | 0.14, 0.12, 0.15 | 1.57, 1.59, 1.67 |
+| ROMIO, HDF5 | 0.33, 0.31, 0.37 | 0.28, 0.30, 0.33 | 0.40, 0.41, 0.46 |
+| `ompio`, MPI-IO | 0.89, 0.83, 0.97 | 0.54, 0.59, 0.61 | 1.40, 1.40, 1.46 |
+| `ompio`, PnetCDF | 0.95, 0.88, 1.06 | 0.15, 0.13, 0.15 | 1.14, 1.19, 1.37 |
+| `ompio`, HDF5 | 0.41, 0.38, 0.41 | 0.28, 0.31, 0.28 | 0.41, 0.45, 0.41 |
+
+`leasefs bench checkpoint --clients 128 --clients-per-process 1 --size 1G --mount` on the same cores, where a rank writes only 2 MiB to each of four files, in MiB/s:
+
+| Pattern | Without the library | With it |
+| --- | --- | --- |
+| Segmented, which it does not stage | 1,073, 1,684, 1,894 | 1,340, 2,070, 1,844 |
+| Strided | 1,485, 1,524, 1,447 | **1,138, 1,282, 1,298** |
+| Grid | 565, 630, 576 | 1,095, 1,338, 1,141 |
+
+**The library slows that strided job by 10 to 23%.** The cause was not measured. Candidates are the cost of a new region for 44 records, and the budget of 64 MiB, which has rings for 256 of the 512 descriptors.
+
+Not tried: reusing a process's region for its next file, a drain request that does not block its caller, and a cheaper test of the buffer.
+
+## Tests
+
+About 460 application tests and four histories ran once with the library in every process. Two failed: the test of request counts above, and a program with GCC's AddressSanitizer, which refuses any preloaded library.
+A [review](reviews/interception.md) found a wrong file offset after an append. The test of overwritten regions first let both processes write the same records, and so once in 568 runs took the faulty one's own zeros for a loss.

@@ -8,6 +8,7 @@ from support.interception import is_write_staged, list_shared_ranges
 
 RECORD_SIZE = 1000
 MIN_SERIES_LENGTH = 50
+MAX_SERIES_LENGTH = 10000
 
 
 def make_record(index: int) -> bytes:
@@ -35,7 +36,8 @@ class RecordWriter:
 
     def write_series(self) -> None:
         """Ends with a staged call, so the process has a region."""
-        assert any(self.write_record() and index >= MIN_SERIES_LENGTH for index in range(10000))
+        assert any(self.write_record() and index >= MIN_SERIES_LENGTH
+                   for index in range(MAX_SERIES_LENGTH))
 
     def overwrite_shared_memory(self, byte: int | None) -> None:
         """Fills the region and the credits with `byte`, or with random bytes."""

@@ -12,9 +12,10 @@ from applications.interpreter import (execute_line, execute_successfully, read_r
                                       start_interpreter)
 from applications.machines import Machines
 from applications.mpi_jobs import make_mpi_command, verify_checkpoint
-from applications.record_writer import RECORD_SIZE, count_valid_records
+from applications.record_writer import (MAX_SERIES_LENGTH, RECORD_SIZE, count_valid_records,
+                                        make_record)
 from applications.scenarios import interception, processes, sizes
-from applications.system_calls import expect_error
+from applications.system_calls import expect_error, open_descriptor
 from applications.test_request_counts import count_requests
 from support.build import BINARY, LIBRARY_BUILD_DIRECTORY, REPOSITORY
 from support.interception import (LIBRARY, add_interception, count_write_calls, list_shared_ranges,
@@ -107,16 +108,20 @@ def test_read_of_a_staged_extension_takes_no_request(machines):
 
 
 def test_process_that_overwrites_its_memory_loses_no_write_of_another(machines):
+    """The faulty writer's own records may get any content, so the other's lie beyond them."""
+    first_index = 2 * MAX_SERIES_LENGTH
+    expected = b"".join(map(make_record, range(first_index, first_index + 6000)))
     for byte in None, 0, 0x7f, 0xff:
         path = machines.paths[0] / str(byte)
         with start_writer(path) as faulty_writer, start_writer(path) as writer:
+            execute_successfully(writer, f"writer.record_count = {first_index}")
             send_line(writer, "for _ in range(5000): writer.write_record()")
             execute_successfully(faulty_writer, f"writer.overwrite_shared_memory({byte})")
             assert read_result(writer) == "ok"
             execute_successfully(writer, "for _ in range(1000): writer.write_record()",
                                  "os.close(descriptor)")
-            record_count = count_valid_records(machines.paths[1] / path.name)
-            execute_successfully(writer, f"assert writer.record_count == {record_count}")
+            with open_descriptor(machines.paths[1] / path.name, os.O_RDONLY) as descriptor:
+                assert os.pread(descriptor, len(expected), first_index * RECORD_SIZE) == expected
 
 
 def test_malformed_record_fails_its_descriptor_and_marks_the_file(machines):
