@@ -11,6 +11,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | --- | --- | --- |
 | [write-ordering](write-ordering.md) | Stamp each write from a bounded clock, and wait out the uncertainty | Overwrites are ordered with no message; an interval of 40 to 100 us on loopback, from 300 |
 | [stamp-leases](stamp-leases.md) | A client leases the pattern that it predicts, and its writes there skip the wait | Behind 2 ms, a grid at 440 to 526 MiB/s, from 27; a random write beside such a writer takes 6.3 ms, from 2.3 |
+| [shared-writer](shared-writer.md) | The descriptors of one client and file share a layout and its commits, and identical calls share requests | 128 ranks send 13 to 23 requests per file, from 620 |
 | [staging-buffers](staging-buffers.md) | Callers fill rings under an authorization, which the logic revokes before it looks | Write calls take no lock |
 | [interception](interception.md) | A preloaded C library fills staging buffers, and asks the kernel what each descriptor is | Rows of 4 kB at 2.9 GB/s, from 0.8, or from 0.2 if they extend the file |
 | [cluster-time](cluster-time.md) | One clock per term, above a journaled ceiling | One mechanism for a cold start and a failover |
