@@ -69,6 +69,48 @@ about 30 us each, and a rank waits 7 times.
 **Memory.** Rings have 64 KiB to 1 MiB, and together at most half of `write_buffer`. A call that gets none takes the old path. A revocation drains whether or not
 the write buffer has room, so a new authorization waits for room; otherwise a loop of `stat` calls would lift the limit.
 
+## Large calls and the request loop
+
+| Change | Problem |
+| --- | --- |
+| While large writes arrive, a FUSE thread reads into a pooled buffer, and the batch refers to it | A second copy. Only the ends, and parts below half of the buffer, are still copied, so blocks stay multiples of 4 KiB |
+| Root splices through a pipe of 1 MiB, and drops what a full socket refuses into `/dev/null` | 66 system calls per MiB. Other users keep the default pipe, because theirs share a limit |
+| At most one reader of `/dev/fuse` per core, and up to 256 parked threads | A backlog added readers without limit. Ending and starting threads took a sixth of the daemon's time |
+| A write below the kernel's size takes none of the inode's mutexes, and the loop takes its own only for a due reply | Five contended mutexes per request. libfuse still has one |
+| A mount has up to 8 I/O threads | With 4 in place of 2, 47 kB records reached 3.2 GB/s, from 2.9 |
+
+## What it gains
+
+One pre-sized file, two mirrors, servers on tmpfs over loopback, default settings except for 2 I/O threads. The clients have 8 cores of an idle virtual machine and
+10 data servers have 24. Three runs in a row, in GB/s. *Null* is a FUSE daemon that discards the bytes.
+
+| Calls | Ranks | Null | One mount | Two mounts | Share of null, by medians |
+| --- | --- | --- | --- | --- | --- |
+| Rows of 3,992 B | 32 | 0.98, 1.02, 1.05 | 0.81, 0.80, 0.77 | 0.71, 0.70, 0.82 | 78%; 70% |
+| | 128 | 1.01, 1.07, 1.11 | 0.70, 0.70, 0.70 | 0.74, 0.75, 0.73 | 65%; 69% |
+| Records of 47,008 B | 32 | 8.1, 8.0, 8.3 | 1.4, 1.3, 1.6 while the servers' memory was new; then 2.9, 3.0 | 3.0, 3.0, 2.9 | 36%; 37% |
+| | 128 | 8.0, 9.0, 9.2 | 2.9, 2.6, 2.7 | 2.7, 2.6, 2.8 | 30%; 30% |
+| 1 MiB | 32 | 19.3, 19.9, 18.7 | 4.5, 4.4, 4.1, at 1.3 CPU-s per GB of the daemon | | |
+| Mesh of 3,992 B | 32 | | | 0.12, 0.66, 0.63 | |
+| | 128 | | | 0.64, 0.73, 0.69 | |
+
+Eight threads of one library client wrote rows at 3.5, 3.4 and 3.3 GB/s, and one thread at 1.8. The slow first mesh followed another file; see below.
+
+Records of 47 kB cannot reach 70% on these cores. Null takes 0.97 CPU-s per GB with its callers. Sending to two mirrors over loopback adds 0.41 and the checksums 0.07, which
+leaves at most 67% without any copy. The two copies add 0.30. Reading such requests into memory that a batch keeps would save those, and was not tried.
+
+Each change by itself, switched off in one build, alternately, on 6 cores of a machine with a load of 65 to 100. Only the CPU times mean much:
+
+| CPU-s per GB of the client | With everything | Without the change |
+| --- | --- | --- |
+| Staging: rows, 32 ranks | 4.9, 4.7, 5.1 | 7.9, 8.1, 9.0 |
+| Staging: 47,008 B | 1.32, 1.33, 1.55 | 1.89, 1.97, 2.14 |
+| Staging: rows of 8 library threads | 0.96, 1.22, 1.34 | 4.5, 4.2, 5.2 |
+| No second copy: 1 MiB | 0.94, 0.85, 0.81 | 1.03, 0.99, 1.12 |
+| The large pipe: 1 MiB | The same runs | 0.86, 0.89, 0.90, which is within the noise |
+
+Behind 200 us on that loaded machine, with two mounts, a mesh reached 0.16 and 0.18 GB/s with 32 ranks, where rows reached 0.35 to 0.41. With 128 ranks both reached 0.26 to 0.34.
+
 ## Merging neighbouring rows
 
 Records per extent, counted in the drains of one mount on 6 loaded cores, so the ranks ran far apart:
