@@ -118,15 +118,19 @@ TEST_F(ViewLeaseScenario, DataServersRevealAClockStopThatTheyHaveShared) {
   Client& writer = connect_client();
   for (const bool stops_data_server : {false, true}) {
     write_file(writer, stops_data_server ? "longer" : "old");
+    DataMachine& server = find_first_replica();
+    simulator.run_for(1s);  // The replicas get the commit, so the first one answers.
     Client& reader = add_reader();
     const size_t size = read_text(reader).size();
     hold_frames<pb::RevokeView>(reader, rpc::FrameKind::kRequest);
     reader.machine.get_node().stop_clock(5s);
-    if (stops_data_server) find_first_replica().get_node().stop_clock(5s);
+    if (stops_data_server) server.get_node().stop_clock(5s);
+    set_blocked_from_metadata_servers(server, stops_data_server);
     // Only the size changes, so no replica has a later version.
     ASSERT_THAT(run_task(truncate_path({recorder, *writer.machine.get_session()}, kPath, size + 1)),
                 is_ok());
     EXPECT_EQ(read_text(reader).size(), size + 1);
+    set_blocked_from_metadata_servers(server, false);
     release_frames();
   }
 }

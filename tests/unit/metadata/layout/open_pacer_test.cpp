@@ -17,10 +17,10 @@ TEST_F(OpenPacerTest, AdmittedClientDoesNotWaitAgainWhileOthersAreQueued) {
     std::ignore = admitted.start_call<pb::Open>(make_open_request("/recalled"));
   }
   simulator_.run_for(100ms);
-  for (int index = 0; index < 3000; ++index) {
+  for (int index = 0; index < 4000; ++index) {
     std::ignore = queued.start_call<pb::Open>(make_open_request("/recalled"));
   }
-  simulator_.run_for(3s);
+  simulator_.run_for(5s);
   EXPECT_LT(measure_time([&] { admitted.open_file("/shared"); }), 100ms);
   ScriptedClient& newcomer = add_client();
   EXPECT_GT(measure_time([&] { newcomer.open_file("/shared"); }), 1s);
