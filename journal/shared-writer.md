@@ -68,7 +68,7 @@ Two thirds of ROMIO's requests are three rounds of `statfs` and `lstat` by every
 - The kernel holds the inode lock during an `fsync`, so that call blocks the file's writes on the machine, and waiting for other ranks is useless. Ranks that reach it at different times cause a commit each.
 - A commit holds new write calls until the running ones are buffered. On a mount those have at most 1 MiB; in the library, one thread's long call delays the others.
 - Rows of different ranks can take one stamp only where no other client can write between them: under the only-writer status or an exclusive segment. A stamp lease does not exclude other writers.
-- `test_shared_lookup_of_a_creating_open_does_not_lower_the_size` passed once without the comparison of change counts that it is meant to test.
+- `test_shared_lookup_of_a_creating_open_does_not_lower_the_size` is a race: without the comparison of change counts, it failed in one of three runs.
 
 ## Wrong guesses
 

@@ -54,8 +54,9 @@ def test_shared_lookup_of_a_creating_open_does_not_lower_the_size(cluster: Clust
     with (open_descriptor(other_path) as other, open_descriptor(path) as descriptor,
           repeat_on_busy_processor(lambda: os.close(os.open(path, os.O_WRONLY | os.O_CREAT)))):
         for size in repeat_for(RACE_DURATION / 2):
-            if size % 3 == 2:
-                os.ftruncate(other, size + 1)
+            if size % 3 != 0:
+                os.pwrite(other, b"x", size)
+                os.fsync(other)
                 assert os.fstat(descriptor).st_size == size + 1
             else:
                 os.pwrite(descriptor, b"x", size)
