@@ -9,8 +9,22 @@
 namespace leasefs::metadata {
 namespace {
 
+// True if servers that are up could take a further replica of `stripe`, but all of them are full.
+bool are_all_targets_full(const DataServers& servers, RedundancyScheme scheme,
+                          const StripePlacement& stripe) {
+  bool has_full_target = false;
+  for (const RegisteredServer& server : servers.get_servers()) {
+    if (!server.is_up() || !servers.can_replace(scheme, stripe, /*source_id=*/0, server.id))
+      continue;
+    if (!server.report.is_full()) return false;
+    has_full_target = true;
+  }
+  return has_full_target;
+}
+
 // A server that is down may return and complete the stripe, so its absence is no lack of space.
-bool is_repair_blocked_by_space(const DataServers& servers, const StripePlacement& stripe) {
+bool is_repair_blocked_by_space(const DataServers& servers, RedundancyScheme scheme,
+                                const StripePlacement& stripe) {
   const auto is_up = [&](const ReplicaPlacement& replica) {
     return servers.get_server(replica.server_id).is_up();
   };
@@ -18,9 +32,11 @@ bool is_repair_blocked_by_space(const DataServers& servers, const StripePlacemen
   const auto is_full = [&](const ReplicaPlacement& replica) {
     return servers.get_server(replica.server_id).report.is_full();
   };
-  return std::ranges::count(stripe.replicas, pb::REPLICA_SYNCING, &ReplicaPlacement::state) > 0 &&
-         std::ranges::all_of(stripe.replicas, is_up) &&
-         std::ranges::any_of(stripe.replicas, is_full) && !servers.is_any_server_expected_back();
+  if (!std::ranges::all_of(stripe.replicas, is_up) || servers.is_any_server_expected_back())
+    return false;
+  return std::ranges::count(stripe.replicas, pb::REPLICA_SYNCING, &ReplicaPlacement::state) > 0
+             ? std::ranges::any_of(stripe.replicas, is_full)
+             : are_all_targets_full(servers, scheme, stripe);
 }
 
 // The copy of this stripe may be queued behind the ones that advance. A target whose disk is
@@ -68,7 +84,7 @@ Status check_commit_quorum(const Term& term, const DataServers& servers, const F
   refusal.value().is_progressing =
       is_repair_progressing(servers, scheme, stripe, term.runtime.get_time());
   if (refusal.value().is_progressing) return refusal;
-  if (is_repair_blocked_by_space(servers, stripe)) {
+  if (is_repair_blocked_by_space(servers, scheme, stripe)) {
     refusal.value().code = ErrorCode::kNoSpace;
   } else if (may_be_lost(servers, stripe, scheme)) {
     return make_error(ErrorCode::kCorrupt,

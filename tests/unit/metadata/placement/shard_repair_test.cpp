@@ -231,5 +231,19 @@ TEST_F(SmallShardClusterTest, CreatesAndCommitsWithOneServerDownButNotWithTwo) {
   EXPECT_TRUE(get_value(commit_transaction(layout, 2)).is_applied());
 }
 
+TEST_F(SmallShardClusterTest, CommitGivesNoSpaceIfTheOnlyTargetOfAMissingMirrorIsFull) {
+  data_servers_[0].kill_process();
+  simulator_.run_for(1s);
+  const pb::Layout layout =
+      get_value(open_coded_file(RedundancyScheme::create_mirrored(6))).layout();
+  data_servers_[0].heartbeat.set_is_full(true);
+  data_servers_[0].start_process();
+  simulator_.run_for(1s);
+  EXPECT_EQ(get_error_code(commit_transaction(layout, 1)), ErrorCode::kNoSpace);
+  data_servers_[0].heartbeat.set_is_full(false);
+  simulator_.run_for(2s);
+  EXPECT_TRUE(get_value(commit_transaction(layout, 1)).is_applied());
+}
+
 }  // namespace
 }  // namespace leasefs::metadata
