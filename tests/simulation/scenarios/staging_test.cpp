@@ -188,6 +188,7 @@ TEST_F(StagingScenario, TilesOfManyRanksPerClientNeedFewPatternsAndWaits) {
     co_return Status();
   };
   std::vector<Task<Status>> tasks;
+  tasks.reserve(kRankCount);
   for (uint64_t rank = 0; rank < kRankCount; ++rank) {
     tasks.push_back(write_tiles(simulator, *ranks_[rank], rank, wait_count));
   }
