@@ -40,7 +40,7 @@ Without a wait for a grant, a WRITE must wait for something else to grow. But a 
 | --- | --- | --- |
 | The process has 32 running WRITEs | 10,700 | Also delays 16 ranks that sync small files |
 | The layout has 16 batches, or the process 8 MiB | 38,100 | Wrong guess: the send window keeps the backlog below that |
-| The layout has 4 batches, or the process 2 MiB | 12,900 | Kept |
+| The layout has 4 batches, or the process 2 MiB | 12,900 | Kept. While its commit waits, a layout needs 16, so that a small scattered transaction is not held. |
 
 The same flag lets the server hold a WRITE, which replaces the rule of a saturated link and a grant wait of 200 ms. The hold grows with the server's connections,
 so an only client is never delayed. Its price: many clients that each sync 2 MiB or more in a loop wait up to that hold per sync. That was not measured.
@@ -67,3 +67,5 @@ Each build also has the other changes of its time.
 - The clock queries are what the fixes cost. Each wakes a network thread on two servers three times, and a timer. At 6dcdf17 nearly every WRITE had its own, because
   a server here gets only 100 to 300 WRITEs per second. For the same reason an interval of a few milliseconds shares nothing.
 - In the last row the data servers took 46 CPU-s for segments, against 36 at 8280f62. 13 of those are tmpfs in both.
+- With 1,000 clients and 50 servers on a loaded machine, `trust_clock` lowered the time of the servers' network threads by about 30%, in two alternating runs: from 4.3 and 4.0 to
+  3.1 and 2.7 CPU-s for segments. So the remaining queries are still most of the gap to 8280f62. A hold of 1 ms per connection should halve them; it was not measured.

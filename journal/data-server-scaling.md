@@ -24,6 +24,7 @@ With 1 MiB, four cores store 5.0 to 5.4 GB/s, and the server's own threads take 
 - **A payload is aligned if its padding is below 1/32 of it.** That was the worst case of the earlier limit of 128 KiB. Aligning everything from 32 KiB would store 4.5% more
   for records of 47,008 B. Those stay packed: tmpfs takes them unaligned, and a direct write copies them on the disk's thread.
 - **An idle server showed as I/O wait,** because its disk thread slept in `io_uring_enter` with a pending poll. Without running operations it now waits on a semaphore.
+- **The disk thread is woken after the lock is released,** because with eight disks those system calls ran under it for most groups. That came after the table, and was not measured.
 - **Linking a write and its sync in the ring was not built.** A direct write completes on the ring's thread and a sync needs a worker either way, so it saves no wakeup.
   `RWF_DSYNC` would, but a FUSE file system with direct I/O may ignore it.
 

@@ -4,8 +4,8 @@
 The server has `--cores` cores to itself. Its own network namespace makes flow control apply. The
 kernel's I/O workers share those cores, but are counted apart: on tmpfs they copy each byte, which a
 real device does by DMA. The senders' cores run the TCP receive path. Needs root. Prints one JSON
-object. With `--batch-size`, leasefs_write_load replaces the checkpoint; the server then verifies the
-checksums, but nothing is read back.
+object. With `--batch-size`, leasefs_write_load replaces the checkpoint; the server then verifies
+the checksums, but nothing is read back.
 """
 
 import argparse

@@ -32,6 +32,7 @@ constexpr int kTicketRenewalsPerLease = 8;
 // With this many batches of a layout, or bytes of a pool, a commit waits for throughput and not for
 // the latency of one WRITE.
 constexpr size_t kMinBulkBatchCount = 4;
+constexpr size_t kMinBulkBatchCountInCommit = 16;
 constexpr uint64_t kMinBulkBacklogBytes = 2 * kMiB;
 
 void add_acknowledgement(Acknowledgements& acknowledged, uint64_t incarnation, uint64_t epoch) {
@@ -75,6 +76,8 @@ void BatchSender::send_partial_batch(const std::shared_ptr<Transaction>& transac
 }
 
 Task<Status> BatchSender::wait_until_drained(const Transaction& transaction) {
+  ++drain_count_;
+  const absl::Cleanup on_exit = [this] { --drain_count_; };
   while (layout_.get_status() && transaction.unacknowledged_count > 0) co_await drained_.wait();
   co_return layout_.get_status();
 }
@@ -223,7 +226,8 @@ Task<Result<uint64_t>> BatchSender::transmit_batch(BatchReplication& replication
     return delivery.ticket;
   };
   const auto is_bulk = [this] {
-    return batches_.size() >= kMinBulkBatchCount ||
+    return batches_.size() >=
+               (drain_count_ > 0 ? kMinBulkBatchCountInCommit : kMinBulkBatchCount) ||
            layout_.get_pool().get_send_window().get_backlog_bytes() >= kMinBulkBacklogBytes;
   };
   const EncodedBatch& fragment = replication.fragments.at(delivery.shard_index);

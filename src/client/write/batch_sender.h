@@ -37,6 +37,7 @@ class BatchSender {
 
   Layout& layout_;
   std::list<PendingBatch*> batches_;
+  size_t drain_count_ = 0;  // The running calls of wait_until_drained().
   bool is_urgent_ = false;
   bool is_reporting_ = false;
   Condition drained_;
