@@ -138,7 +138,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [path-prefetch](path-prefetch.md) | The mount reads the path from the caller's system call, and resolves it with one request | Behind 2 ms, a `stat` takes 3.2 to 3.7 ms, from 13.5 to 16.7 |
 | [directory-leases](directory-leases.md) | Leases of 100 ms on the small, unchanged files of a directory | With soft layouts, behind 2 ms, `ls -l` is 10 times and an import twice as fast; a checkpoint waits for no holder |
 | [data-cache](data-cache.md) | Bytes are cached under their file's change count | Behind 2 ms, a repeated 4 KiB read takes 0.08 to 0.16 ms, from 3.1 to 3.6; filling the cache costs about 13% |
-| [restart-reads](restart-reads.md) | A file's descriptors prefetch together; a READ's reply replaces the probe | Strided records at 1.5 to 1.8 times the rate; a median of 6 ms beside a checkpoint, from 94 |
+| [restart-reads](restart-reads.md) | A file's descriptors prefetch together | Strided records at 1.5 to 1.8 times the rate |
 | [fuse-signals](fuse-signals.md) | A monitor reads pending signals from `/proc`, and replies in place of the handler | A blocked process exits 0.32 s after SIGKILL, from 120 s |
 | [commit-by-age](commit-by-age.md) | A mount commits after 1 s without writes, and at an age of 15 s | An open log is visible and saved; no measurable change of the stall |
 | [lost-locks](lost-locks.md) | A lost lock stops all changes by the processes that had its file open | A paused holder cannot overwrite the data of the next one |
@@ -149,6 +149,7 @@ Some decisions have been [superseded](#superseded-decisions).
 
 | Entry | Chosen | Gain |
 | --- | --- | --- |
+| [time-table](time-table.md) | Record every machine during the main job, at 2 TB | The links were full for 80% of the bytes, and slow servers doubled the stall |
 | [roofline](roofline.md) | The limit is fio, measured beside each run | The history of runs against `baseline` |
 | [checkpoint-cost](checkpoint-cost.md) | The stricter promises stay | A cost of 9% for segments and 16 to 50% for records where processors are the limit; 95% of congested links |
 | [performance-0.1](performance-0.1.md) | | Every run of the first release, and its bottlenecks |

@@ -46,8 +46,9 @@ Not done: hits without the lock in the cache of small files, and on writable des
 
 ## The probe
 
-A read needs an upper bound of the cluster time from some instant during the call. The data server already obtains one to check the ticket, so its reply now carries it, and only a call that
-sends no READ probes. A stale read now needs stopped clocks on the client, the data server and that server's peer. Before, it needed them on the client and on a deposed metadata server, which still holds for cached reads.
+A read needs an upper bound of the cluster time from some instant during the call. The data server already obtains one to check the ticket, so in commit 902a8da its reply carried it, and only a call that
+sent no READ probed. **That was removed again.** It allowed a stale read if the clocks of the client, the data server and that server's peer stopped together, as on one paused host, which the probe
+catches. Trusted clocks need no probe anyway. Left to try: carry only readings that came from the metadata server. The figures below include the removed change; the remaining one was not measured by itself.
 
 The renewal of a view lease waited for the journal, that is for the writers' commits. It no longer does if the file has no pending record.
 

@@ -114,3 +114,24 @@ the grid sent the metadata server 211,000 commits, 190,000 requests for stamps a
 
 The shared writer, the staging buffers, combined frames, interception and erasure coding were each measured on one machine. Do they shorten the stall where
 packets and processors are scarce, and does anything fail with 4,000 mounts that holds with 200?
+
+At commit 052b07a, on 303 other machines of the same kind, one run each. The two sets of machines differ, so small differences mean nothing. Every finished run verified.
+
+| Mounts × ranks, pattern, size | Stall | At 6dcdf17 | Limit | Opened | Data servers received | Closed | Data servers: link, computing, waiting | Clients computing | WRITEs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4,000 × 1, segmented, 64 GiB | 24.6; 17.7 without readers | 26.0; 20.3 | 13.7 | 1.6 / 1.7 / 1.9 | 14.5 / 15.2 / 24.3 | 22.9 / 24.4 / 24.5 | 53%, 2%, 45% | 2% | 0.17 million |
+| Strided, 64 GiB | 23.6 | 27.8 | 13.7 | 1.1 / 1.7 / 1.9 | 15.8 / 17.7 / 23.0 | 22.9 / 23.1 / 23.4 | 51%, 7%, 42% | 20% | 1.3 million |
+| The same with 8+2 | 30.7 | | 8.6 | 2.8 / 3.4 / 9.8 | 16.3 / 17.1 / idle servers | 18.8 / 18.8 / 30.6 | 20%, 42%, 38% | 60% | 2.3 million |
+| Grid, 32 GiB | 22.4 | 36.2 | 6.9 | 1.0 / 1.1 / 2.4 | 15.9 / 16.4 / 22.2 | 21.8 / 22.2 / 22.3 | 1%, 47%, 52% | 54% | 2.3 million |
+| 4 KiB to each file | 2.0 | 3.1 | 0.01 | 1.5 / 1.7 / 1.9 | | 1.7 / 1.8 / 1.9 | 0%, 0%, 100% | 0% | 0.03 million |
+| 100 × 128, segmented, 64 GiB | 21.7 | 22.2 | 13.7 | 1.1 / 2.1 / 3.9 | 20.3 / 20.5 / 21.3 | 19.7 / 21.3 / 21.6 | 44%, 2%, 55% | 2% | 0.20 million |
+| Strided, 64 GiB | 22.9 | 31.6 | 13.7 | 0.6 / 0.9 / 1.6 | 16.5 / 17.0 / 22.5 | 20.1 / 22.4 / 22.8 | 54%, 1%, 45% | 2% | 0.20 million |
+| The same with 8+2 | 23.8 | | 8.6 | 0.6 / 0.8 / 3.6 | 10.7 / 12.3 / 16.6 | 10.0 / 11.0 / 23.7 | 64%, 1%, 35% | 4% | 0.44 million |
+| Grid, 32 GiB | 30.2 | 41.6 | 6.9 | 6.6 / 11.9 / 14.0 | 26.1 / 26.5 / idle server | 25.8 / 27.5 / 30.1 | 8%, 1%, 92% | 2% | 0.68 million |
+| The same with interception | **Not finished after 130 s** | | 6.9 | | | | | | |
+
+- The median server's link is now 88 to 95% full for segments and strided records of 4,000 mounts. Two or three servers with 40 to 70% stolen set the stall.
+- With 8+2, one client machine with 60 to 71% stolen was last in both runs, 12 s after all others.
+- **A new failure.** In the grids of 128 ranks nothing was busy except the metadata server's logic thread, which spent 5 to 15 ms on each request for stamps.
+  With interception it lost its leader lease. Tests with a few mounts had not shown that. See [staging-buffers](staging-buffers.md).
+- With 128 ranks and segments, one slow server fills each mount's send window, so all servers run at its rate and none appears late.

@@ -22,24 +22,22 @@ def is_physical_machine() -> bool:
 
 
 @pytest.mark.parametrize("value", ["auto", "true", "false"])
-def test_only_a_trusted_client_reads_without_any_server(
+def test_only_a_trusted_client_reads_without_a_metadata_server(
         start_cluster: StartCluster, value: str) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1, trust_clock=value)
     client = cluster.start_client()
     client.write_file("/file", b"data")
     metadata_pid = cluster.get_pid("mds0")
 
-    def is_read_answered(offset: int) -> bool:
+    def is_read_answered() -> bool:
         with (client.open_file("/file", "r") as file,
               concurrent.futures.ThreadPoolExecutor() as executor, pause_process(metadata_pid)):
-            content = executor.submit(file.read, offset, 4)
+            content = executor.submit(file.read, 0, 4)
             is_answered = not concurrent.futures.wait([content], timeout=0.5).not_done
-        return is_answered and content.result() == b"data"[offset:]
+        return is_answered and content.result() == b"data"
 
     # On a busy machine, the view lease can end before a read.
-    assert any(is_read_answered(0) for _ in range(5))
-    # A read at the end of the file asks no data server, whose reply would confirm the lease.
-    assert any(is_read_answered(4) for _ in range(5)) == (
+    assert any(is_read_answered() for _ in range(5)) == (
         value == "true" or (value == "auto" and is_physical_machine()))
 
 

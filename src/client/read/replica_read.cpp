@@ -156,11 +156,8 @@ Task<Result<rpc::Response<pb::Read>>> read_from_server(Layout& layout, ReplicaPl
     std::string ticket = layout.get_ticket();
     request.set_ticket(ticket);
     const LocalTime start_time = layout.get_runtime().get_time();
-    const uint64_t read_number = layout.get_lease()->take_read_number();
     auto response = co_await layout.get_pool().get_link(replica.server_id).read(request);
     if (response) {
-      layout.get_lease()->record_time_bound(read_number,
-                                            {response->reply.term(), response->reply.time_bound()});
       layout.get_pool().record_read_latency(read.byte_count,
                                             layout.get_runtime().get_time() - start_time);
       co_return response;

@@ -117,7 +117,6 @@ Task<Result<uint64_t>> Handle::read(Cursor& cursor, DescriptorReads& reads,
   co_return co_await read_committed(reads, pieces);
 }
 
-// Reads first, because a READ's reply can confirm the view lease in place of a probe.
 Task<Result<uint64_t>> Handle::read_current_view(DescriptorReads& reads,
                                                  std::span<const ReadPiece> pieces) {
   const uint64_t change_count = file_->view.get_change_count();
@@ -125,11 +124,10 @@ Task<Result<uint64_t>> Handle::read_current_view(DescriptorReads& reads,
   Lease& lease = *layout_.get_lease();
   std::optional<Result<uint64_t>> result;
   if (use_any_view_lease()) {
-    const uint64_t read_number = lease.get_next_read_number();
     result = co_await read_committed(reads, pieces);
-    if (layout_.get_runtime().is_clock_trusted() ||
-        co_await lease.confirm_validity([&] { return is_view_unchanged() && use_any_view_lease(); },
-                                        read_number)) {
+    if (layout_.get_runtime().is_clock_trusted() || co_await lease.confirm_validity([&] {
+          return is_view_unchanged() && use_any_view_lease();
+        })) {
       co_return std::move(*result);
     }
   }

@@ -12,9 +12,6 @@ constexpr Duration kServerMapTimeout = 5s;
 constexpr Duration kMinLeaseDuration = 10ms;
 // No view or directory lease lasts longer.
 constexpr Duration kLeaseProbeTimeout = 500ms;
-// A data server's time bound that is further ahead of the local clock's would end leases too early.
-// A probe then decides which of the two clocks is wrong.
-constexpr Duration kMaxTimeBoundLead = 100ms;
 // One failed data server changes every open file. If all clients fetched all their layouts at once,
 // renewals and commits would wait for seconds. See journal/leader-lease-under-load.md.
 constexpr uint64_t kMaxIdleRefreshCount = 4;
@@ -102,21 +99,11 @@ Task<> Lease::renew_periodically() {
   }
 }
 
-Task<bool> Lease::confirm_validity(absl::FunctionRef<bool()> is_valid, uint64_t min_read_number) {
+Task<bool> Lease::confirm_validity(absl::FunctionRef<bool()> is_valid) {
   if (is_expired_ || !is_valid()) co_return false;
   if (runtime_.is_clock_trusted()) co_return true;
-  if (timed_read_number_ < min_read_number && !co_await time_probe_.request_result())
-    co_return false;
-  name_cache_.expire_leases(probed_time_.term, probed_time_.time);
-  co_return !is_expired_ && is_valid();
-}
-
-void Lease::record_time_bound(uint64_t read_number, Stamp time_bound) {
-  if (runtime_.is_clock_trusted() || time_bound.term != link_.get_term()) return;
-  const auto interval = link_.get_clock().get_interval(time_bound.term, runtime_.get_time());
-  if (!interval || time_bound.time > interval->latest + kMaxTimeBoundLead.count()) return;
-  probed_time_ = std::max(probed_time_, time_bound);
-  timed_read_number_ = std::max(timed_read_number_, read_number);
+  const bool is_answered = co_await time_probe_.request_result();
+  co_return is_answered && !is_expired_ && is_valid();
 }
 
 Task<bool> Lease::probe_time() {
@@ -125,6 +112,7 @@ Task<bool> Lease::probe_time() {
   const auto response = co_await channel->call<pb::Probe>({}, kLeaseProbeTimeout);
   if (!response) co_return false;
   probed_time_ = std::max(probed_time_, Stamp{response->reply.term(), response->reply.time()});
+  name_cache_.expire_leases(probed_time_.term, probed_time_.time);
   co_return true;
 }
 

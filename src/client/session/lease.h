@@ -64,17 +64,11 @@ class Lease {
     return request.revocation_count != view_revocation_count_;
   }
   void count_view_revocation() { ++view_revocation_count_; }
-  // Returns true if `is_valid`, a test of view or directory leases, holds before and after a
-  // reading of the cluster time that is taken during the caller's call. Nothing else shows that the
-  // local clock has not stopped. The reading is from a READ numbered `min_read_number` or higher,
-  // or else from a probe. A trusted clock needs none.
-  Task<bool> confirm_validity(absl::FunctionRef<bool()> is_valid,
-                              uint64_t min_read_number = UINT64_MAX);
-  [[nodiscard]] uint64_t get_next_read_number() const { return next_read_number_; }
-  // Call it before a READ is sent, and pass the result to record_time_bound() with the reply's.
-  uint64_t take_read_number() { return next_read_number_++; }
-  void record_time_bound(uint64_t read_number, Stamp time_bound);
-  // The highest of those readings. A lease whose expiry is not above it has ended.
+  // Returns true if `is_valid`, a test of view or directory leases, holds before and after a probe
+  // that starts during this call. Nothing else shows that the local clock has not stopped. A
+  // trusted clock needs no probe.
+  Task<bool> confirm_validity(absl::FunctionRef<bool()> is_valid);
+  // The latest reading of those probes. A lease whose expiry is not above it has ended.
   [[nodiscard]] Stamp get_probed_time() const { return probed_time_; }
 
   // Fills in the request's context and sends it until it has an outcome, or until a timeout.
@@ -206,8 +200,6 @@ class Lease {
   rpc::MetadataLink link_;
   StampClock clock_;
   Stamp probed_time_;
-  uint64_t next_read_number_ = 1;
-  uint64_t timed_read_number_ = 0;  // The highest one whose time bound is in `probed_time_`.
   SharedQuery<bool> time_probe_{runtime_, [this] { return probe_time(); }};
   Semaphore refresh_permits_;
   TaskScope server_map_scope_;

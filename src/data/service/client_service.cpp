@@ -189,12 +189,11 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
                            request.accepts_blocks() ? OutputForm::kBlocks : OutputForm::kOriginal));
   const uint64_t payload_size = get_total_size(data.buffers);
   if (payload_size < original_size) *reply.mutable_pieces() = std::move(data.pieces.value());
-  CO_ASSIGN_OR_RETURN(const ClusterTime time, co_await time_bound);
-  CO_RETURN_IF_ERROR(co_await expiry_verifier_.verify_expiry(ticket, time));
+  CO_RETURN_IF_ERROR(co_await expiry_verifier_.verify_expiry(ticket, co_await time_bound));
   CO_RETURN_IF_ERROR(server_.admission.check_ticket(ticket));
-  expiry_verifier_.encode_time_bound(ticket.term(), time, reply);
   server_.metrics.read_bytes.Increment(payload_size);
-  server_.metrics.original_read_bytes.Increment(byte_count / scheme.data_shard_count);
+  server_.metrics.original_read_bytes.Increment(static_cast<double>(byte_count) /
+                                                scheme.data_shard_count);
   server_.metrics.read_seconds.Observe(convert_to_seconds(server_.runtime.get_time() - start_time));
   reply.set_version(view.version);
   reply.set_is_scattered(is_scattered);

@@ -251,7 +251,8 @@ RoutedReplica DiskRouter::find_stripe_replica(FileId file_id, uint32_t stripe) c
   for (const Entry& entry : entries_) {
     for (ReplicaKey key{file_id, stripe};; key = key.get_successor()) {
       const ReplicaPointer next = entry.disk->get_replicas().find_next_replica(key);
-      if (!next || (key = next->get_key()) >= ReplicaKey{file_id, stripe + 1}) break;
+      if (!next || next->get_key() >= ReplicaKey{file_id, stripe + 1}) break;
+      key = next->get_key();
       if (entry.find_replica(key) &&
           (!best.replica || next->get_assignment().epoch > best.replica->get_assignment().epoch)) {
         best = {entry.disk, next};

@@ -144,16 +144,6 @@ Task<Status> ExpiryVerifier::verify_expiry(const pb::Ticket& ticket, TimeBound t
   co_return Status();
 }
 
-void ExpiryVerifier::encode_time_bound(uint64_t term, ClusterTime time,
-                                       pb::Read::Reply& reply) const {
-  const rpc::MetadataLink* link = server_.admission.get_link();
-  if (link == nullptr || (time == 0 && !link->are_clocks_trusted(term))) return;
-  const auto interval = link->get_clock().get_interval(term, server_.runtime.get_time());
-  if (!interval) return;
-  reply.set_term(term);
-  reply.set_time_bound(std::max(time, interval->latest));
-}
-
 rpc::ChannelPointer ExpiryVerifier::get_metadata_channel() const {
   const rpc::MetadataLink* link = server_.admission.get_link();
   return link == nullptr ? nullptr : link->get_channel();

@@ -4,7 +4,6 @@
 
 #include "common/shared_query.h"
 #include "data/server_context.h"
-#include "protocol/data.pb.h"
 #include "protocol/layout.pb.h"
 #include "protocol/link.pb.h"
 
@@ -28,8 +27,6 @@ class ExpiryVerifier {
   Future<TimeBound> request_time(const pb::Ticket& ticket, Duration max_delay = 0s);
   // Fails with kFenced or kNotReady unless `ticket` was unexpired at the time of request_time().
   Task<Status> verify_expiry(const pb::Ticket& ticket, TimeBound time_bound);
-  // Sets the term and the time bound of `reply`, from a successful result of request_time().
-  void encode_time_bound(uint64_t term, ClusterTime time, pb::Read::Reply& reply) const;
 
  private:
   struct Peer {

@@ -103,17 +103,7 @@ TEST_F(ViewLeaseScenario, ReadsOfAFileWithoutWritersNeedOnlyOneProbeEach) {
   EXPECT_EQ(probe_count, 10);
 }
 
-TEST_F(ViewLeaseScenario, ReadsFromDataServersNeedNoProbe) {
-  cluster.get_session_options().data_cache_bytes = 0;
-  write_file(connect_client(), "data");
-  Client& reader = add_reader();
-  EXPECT_EQ(read_text(reader), "data");
-  count_probes(reader);
-  for (int index = 0; index < 10; ++index) EXPECT_EQ(read_text(reader), "data");
-  EXPECT_EQ(probe_count, 0);
-}
-
-TEST_F(ViewLeaseScenario, DataServersRevealAClockStopThatTheyHaveShared) {
+TEST_F(ViewLeaseScenario, ReaderNoticesAClockStopThatTheDataServersHaveShared) {
   cluster.get_session_options().data_cache_bytes = 0;
   Client& writer = connect_client();
   for (const bool stops_data_server : {false, true}) {
