@@ -51,8 +51,13 @@ TEST_P(SlowServerTest, ReadsAreHedged) {
   const SimulatedTime start_time = simulator.get_time();
   constexpr int kReadCount = 200;
   std::string bytes(64 * kKiB, 0);
-  for (int index = 0; index < kReadCount; ++index) {
-    const uint64_t unit = simulator.get_random().draw_integer(0, kFileSize / bytes.size() - 1);
+  // Each server gets an equal share. With independent draws, the slow one's share decides the mean.
+  constexpr uint64_t kUnitStep = 7;  // Coprime to the numbers of stripes and mirrors.
+  std::vector<uint64_t> units;
+  while (units.size() < kReadCount) units.push_back(units.size() * kUnitStep);
+  for (size_t count = units.size(); count > 0; --count) {
+    std::swap(units[simulator.get_random().draw_integer(0, count - 1)], units[count - 1]);
+    const uint64_t unit = units[count - 1];
     const std::array pieces{client::ReadPiece{unit * bytes.size(), bytes}};
     ASSERT_EQ(simulator.run_task(file->read(pieces)), bytes.size());
   }
