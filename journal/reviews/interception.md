@@ -9,6 +9,6 @@ A model that had not written the change read `src/intercept` and ran programs un
 | Six writers on two mounts record each returned write, and are killed. Meanwhile a data server or the metadata server is killed or paused, or a mount is paused. | 1.29 million writes, none missing or wrong. The checker found a changed byte in each run. |
 
 **Found:** after a staged extension, an append through another descriptor of the file, with `O_APPEND` set by `fcntl`, left that descriptor's offset at the kernel's earlier size
-plus its length. The library updated the size only for the descriptor that had staged the extension.
+plus its length. The library updated the size only for the descriptor that had staged the extension. After the fix, 140 series with 2,091 staged writes had no difference.
 
 Not tried: several threads on one descriptor, full disks, and the mount's side of the code, which was not read.
