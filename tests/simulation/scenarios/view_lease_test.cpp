@@ -114,7 +114,9 @@ TEST_F(ViewLeaseScenario, ReaderNoticesAClockStopThatTheDataServersHaveShared) {
     const size_t size = read_text(reader).size();
     hold_frames<pb::RevokeView>(reader, rpc::FrameKind::kRequest);
     reader.machine.get_node().stop_clock(5s);
-    if (stops_data_server) server.get_node().stop_clock(5s);
+    for (const auto& machine : cluster.get_data_machines()) {
+      if (stops_data_server) machine->get_node().stop_clock(5s);
+    }
     set_blocked_from_metadata_servers(server, stops_data_server);
     // Only the size changes, so no replica has a later version.
     ASSERT_THAT(run_task(truncate_path({recorder, *writer.machine.get_session()}, kPath, size + 1)),
