@@ -84,11 +84,18 @@ The MPI example, with 8 ranks, 537 MB and Open MPI 4.1 with the packaged hints:
 | Strided | 1,485, 1,524, 1,447 | **1,138, 1,282, 1,298** |
 | Grid | 565, 630, 576 | 1,095, 1,338, 1,141 |
 
-**The library slows that strided job by 10 to 23%.** The cause was not measured. Candidates are the cost of a new region for 44 records, and the budget of 64 MiB, which has rings for 256 of the 512 descriptors.
+**The library slows that strided job by 10 to 23%.** The budget of 64 MiB is not the cause, since 95% of its 22,852 writes are staged. But they take about 10,500 ioctls and 600 new regions:
+a ring of 256 KiB asks for a drain after every third record, so the library saves only half of the requests and adds the setup.
 
-Not tried: reusing a process's region for its next file, a drain request that does not block its caller, and a cheaper test of the buffer.
+Not tried: reusing a process's region for its next file, a drain request that does not block its caller, none at all for small rings, and a cheaper test of the buffer.
 
 ## Tests
 
-About 460 application tests and four histories ran once with the library in every process. Two failed: the test of request counts above, and a program with GCC's AddressSanitizer, which refuses any preloaded library.
+About 480 application tests, over half of them, and all 13 histories ran once with the library in every process. Three failed:
+
+- The test of request counts above.
+- A program with GCC's AddressSanitizer, which refuses any preloaded library.
+- The history of general outages, at a load average of 137, with one `EIO` and no violation. A mount got no reply from the metadata server for 10 s after the network had returned, and its lease ended. The cause of that delay was not found.
+
+Removing the checks of flags, limits or buffers, or the update of the size, fails the scenarios. Removing the ordering wait fails the history of regular writes.
 A [review](reviews/interception.md) found a wrong file offset after an append. The test of overwritten regions first let both processes write the same records, and so once in 568 runs took the faulty one's own zeros for a loss.
