@@ -77,6 +77,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [capacity-weights](capacity-weights.md) | Equal shares until they would strand space | `df` is true with one large server |
 | [degraded-servers](degraded-servers.md) | Clients' reports count only with other evidence | No false alarm, from 628; a slow disk costs 2 s in place of 15 |
 | [outages-and-racks](outages-and-racks.md) | A failure domain counts as one failure; nothing moves until the servers have returned from an outage | An outage costs no epoch, and a rack one |
+| [slow-servers](slow-servers.md) | Replicas move once the lost time exceeds the cost of the move, in proportion to the deficit | Simulated: 27.8 s in place of 36.5 with one link at 69% |
 | [client-failure-handling](client-failure-handling.md) | A new lease object after an expiry; no sticky error flag | A commit whose reply was lost is never reported as failed |
 | [returning-servers](returning-servers.md) | A restarted mirror is reinstated beside its replacement; errors say whether a repair is advancing | No timeout drops a commit that waits for an advancing copy |
 

@@ -34,7 +34,7 @@ SLOW_RACK_FACTOR = 10
 EVENTS = ["none", "kill", "hang", "stutter", "drain", "rebalance", "network-outage", "restart-data",
           "restart-all", "restart-rack", "rack-loss", "slow-rack", "unreachable-rack"]
 # In the logs of the metadata servers.
-COUNTED_MESSAGES = {"down_count": " is down: ", "slow_count": "is far slower",
+COUNTED_MESSAGES = {"down_count": " is down: ", "slow_count": "is slower than",
                     "unreachable_count": " cannot reach ", "expired_count": "expired"}
 
 

@@ -246,7 +246,7 @@ std::string StatusService::describe_problem(const RegisteredServer& server, bool
   }
   if (probes_.has_unverified_disk(server.id)) return "one of its disks has failed a check";
   if (server.report.is_full()) return "it is full";
-  if (term_.runtime.get_time() < server.slow_until) return server.slow_reason;
+  if (term_.runtime.get_time() < server.slow_until) return "it is slower than the others";
   if (term_.runtime.get_time() < server.suspected_until) return "a client cannot reach it";
   if (!term_.state.get_server(server.id).is_draining() &&
       repair_.get_stall_detector().has_stalled(server.id)) {

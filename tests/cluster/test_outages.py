@@ -67,8 +67,10 @@ def test_network_outage_moves_no_replica(racked_cluster: RateLimitedCluster) -> 
     """The outage outlasts the failure timeout of congestion, so all servers count as down."""
     epochs = run_checkpoint(racked_cluster,
                             lambda: checkpoint_faults.interrupt_network(racked_cluster, 18))
+    for node in racked_cluster.list_nodes("mds"):
+        assert "is slower than" not in racked_cluster.read_log(node)
     if epochs != [1, 1]:
-        pytest.xfail(f"files have left a server that returned late or seemed slow: epochs {epochs}")
+        pytest.xfail(f"files have left a server that returned late: epochs {epochs}")
 
 
 @pytest.mark.parametrize("prefix", ["ds", ""], ids=["data_servers", "all_servers"])

@@ -37,5 +37,5 @@ def test_strided_overload_is_sent_once_and_fails_no_server(congested_cluster):
     assert sum(cluster.get_received_bytes().values()) < 1.1 * MIRROR_COUNT * size
     assert cluster.get_resent_share() < 0.05
     log = cluster.read_log("mds0")
-    for message in (" is down: ", "is far slower", " cannot reach ", "expired"):
+    for message in (" is down: ", "is slower than", " cannot reach ", "expired"):
         assert message not in log

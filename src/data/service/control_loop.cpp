@@ -238,11 +238,14 @@ pb::Heartbeat::Request ControlLoop::make_heartbeat() {
   const TransferScheduler& scheduler = server_.write_scheduler;
   pb::FlowStatus& flow = *request.mutable_flow();
   flow.set_waiting_bytes(scheduler.get_waiting_bytes());
+  flow.set_granted_bytes(scheduler.get_granted_bytes());
+  flow.set_busy_ns(scheduler.get_busy_time().count());
+  flow.set_received_bytes(scheduler.get_arrived_bytes() +
+                          server_.local_write_scheduler.get_arrived_bytes());
   flow.set_receive_window_bytes(scheduler.get_window().get_size());
   flow.set_queue_delay_ns(scheduler.get_window().get_queue_delay().count());
   flow.set_irregular_segment_count(server_.network.count_irregular_segments());
   request.set_write_busy_ns(server_.write_load.get_busy_time().count());
-  request.set_write_latency_ns(server_.write_load.get_latency().count());
   return request;
 }
 

@@ -44,6 +44,7 @@ Future<Status> TransferScheduler::reserve_bytes(const pb::Reserve::Request& requ
     promise.set_value({});
     return promise.get_future();
   }
+  if (reservations_.size() == 1) busy_start_time_ = runtime_.get_time();
   // Self-clocked fair queueing: a small request overtakes large ones, but cannot starve them.
   const uint64_t virtual_duration = draw_virtual_duration(runtime_, request);
   position->second.queue_position =
@@ -71,6 +72,7 @@ void TransferScheduler::release_reservation(uint64_t id) {
 
 void TransferScheduler::record_arrival(uint64_t id, LocalTime first_byte_time,
                                        uint64_t byte_count) {
+  arrived_bytes_ += byte_count;
   const auto position = reservations_.find(id);
   if (position == reservations_.end() || position->second.state == State::kWaiting) return;
   const Reservation& reservation = position->second;
@@ -114,6 +116,10 @@ void TransferScheduler::record_read(uint64_t byte_count) {
 uint64_t TransferScheduler::get_unreserved_bytes() const {
   if (runtime_.get_time() < congested_until_ || is_backlog_limit_reached()) return 0;
   return std::max<uint64_t>(1, get_window_size() / load_->get_channel_count());
+}
+
+Duration TransferScheduler::get_busy_time() const {
+  return busy_time_ + (reservations_.empty() ? 0ns : runtime_.get_time() - busy_start_time_);
 }
 
 uint64_t TransferScheduler::get_window_size() const {
@@ -175,6 +181,7 @@ void TransferScheduler::mark_overdue(uint64_t id) {
 
 void TransferScheduler::remove_reservation(uint64_t id, Status outcome) {
   const auto node = reservations_.extract(id);
+  if (reservations_.empty()) busy_time_ += runtime_.get_time() - busy_start_time_;
   const Reservation& reservation = node.mapped();
   switch (reservation.state) {
     case State::kWaiting:

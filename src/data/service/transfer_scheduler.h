@@ -49,6 +49,12 @@ class TransferScheduler {
   [[nodiscard]] uint64_t get_unreserved_bytes() const;
   [[nodiscard]] const TransferWindow& get_window() const { return window_; }
   [[nodiscard]] uint64_t get_waiting_bytes() const { return waiting_bytes_; }
+  // Includes the overdue reservations.
+  [[nodiscard]] uint64_t get_granted_bytes() const { return granted_bytes_ + overdue_bytes_; }
+  // The sum of `byte_count` in all calls of record_arrival().
+  [[nodiscard]] uint64_t get_arrived_bytes() const { return arrived_bytes_; }
+  // The total time during which there was a reservation.
+  [[nodiscard]] Duration get_busy_time() const;
 
  private:
   enum class State { kWaiting, kGranted, kOverdue };
@@ -83,6 +89,7 @@ class TransferScheduler {
   uint64_t waiting_bytes_ = 0;
   uint64_t granted_bytes_ = 0;
   uint64_t overdue_bytes_ = 0;
+  uint64_t arrived_bytes_ = 0;
   size_t granted_count_ = 0;
   uint64_t mean_growth_bytes_ = 0;  // By which recent small WRITEs have exceeded their RESERVEs.
   LocalTime window_limited_time_ = LocalTime::min();
@@ -90,6 +97,8 @@ class TransferScheduler {
   LocalTime small_reads_until_ = LocalTime::min();
   DecayingSum unscheduled_bytes_{100ms};
   LocalTime progress_time_;
+  LocalTime busy_start_time_;  // When `reservations_` last stopped being empty.
+  Duration busy_time_{};  // Before busy_start_time_, or in total while `reservations_` is empty.
   TaskScope scope_;
 };
 

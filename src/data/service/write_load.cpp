@@ -75,12 +75,6 @@ Duration WriteLoad::get_busy_time() const {
   return busy_time_ + (backlog_bytes_ > 0 ? runtime_.get_time() - last_event_time_ : 0ns);
 }
 
-Duration WriteLoad::get_latency() const {
-  const int64_t write_count = window_.write_count + previous_window_.write_count;
-  if (write_count == 0 || runtime_.get_time() - last_event_time_ > 2 * kWindowDuration) return 0s;
-  return (window_.total_latency + previous_window_.total_latency) / write_count;
-}
-
 double WriteLoad::get_background_rate(double limit) const {
   const bool is_writing =
       window_.number > 0 &&

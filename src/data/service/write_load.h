@@ -27,8 +27,6 @@ class WriteLoad {
   [[nodiscard]] double get_bytes_per_second() const { return bytes_per_second_; }
   // The total time during which there was a backlog.
   [[nodiscard]] Duration get_busy_time() const;
-  // The mean latency of recent writes; 0 if there were none.
-  [[nodiscard]] Duration get_latency() const;
 
   // The limit for copies that are not urgent; 0 for none.
   void set_copy_limit(uint64_t bytes_per_second) { copy_bucket_.rate_limit = bytes_per_second; }

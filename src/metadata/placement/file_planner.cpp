@@ -110,6 +110,7 @@ StripeList FilePlanner::list_relevant_stripes() const {
   }
   StripeList stripes = list_suspect_stripes(term_.state, file_, unhealthy_ids);
   for (const auto& entry : file_.stripes.get_entries()) stripes.push_back(entry.index);
+  for (const auto& [stripe, server_id] : hints_.slow_replicas) stripes.push_back(stripe);
   normalize_stripe_list(stripes);
   return stripes;
 }
@@ -123,8 +124,7 @@ ServerAvailability FilePlanner::get_server_availability(ServerId server_id) cons
     return is_due ? ServerAvailability::kDown : ServerAvailability::kAbsent;
   }
   const LocalTime* rejected_until = find_value(hints_.rejected_until, server_id);
-  const bool is_avoided =
-      now_ < server.slow_until || (rejected_until != nullptr && now_ < *rejected_until);
+  const bool is_avoided = rejected_until != nullptr && now_ < *rejected_until;
   if (options_.is_written && (is_avoided || server.report.is_full())) {
     return ServerAvailability::kUnwritable;
   }
@@ -141,6 +141,14 @@ bool FilePlanner::is_full_replica_kept(uint32_t stripe, ServerId server_id) cons
          std::ranges::any_of(placement.replicas, [&](const ReplicaPlacement& replica) {
            return replica.is_writable() && !servers_.get_server(replica.server_id).is_up();
          });
+}
+
+bool FilePlanner::is_slow_replica_leaving(uint32_t stripe, ServerId server_id) const {
+  if (!options_.is_written || !hints_.slow_replicas.contains({stripe, server_id})) return false;
+  const StripePlacement placement = file_.placement.stripes[stripe];
+  return std::ranges::all_of(placement.replicas, [&](const ReplicaPlacement& replica) {
+    return !replica.is_writable() || servers_.get_server(replica.server_id).is_up();
+  });
 }
 
 // A maintenance period postpones only the replacement of the server's own mirrors.
@@ -173,7 +181,10 @@ ServerAvailability FilePlanner::get_availability(uint32_t stripe, ServerId serve
       availability != ServerAvailability::kLeaving) {
     return availability;
   }
-  if (tracker_.has_failed(file_.id, stripe, server_id)) return ServerAvailability::kUnwritable;
+  if (tracker_.has_failed(file_.id, stripe, server_id) ||
+      is_slow_replica_leaving(stripe, server_id)) {
+    return ServerAvailability::kUnwritable;
+  }
   if (servers_.get_server(server_id).report.is_full()) {
     const StripePlacement placement = file_.placement.stripes[stripe];
     const ReplicaPlacement* replica = find_replica(placement, server_id);

@@ -18,6 +18,8 @@ struct PlacementHints {
 
   std::map<uint32_t, Move> moves;                // By stripe, from a rebalance.
   std::map<ServerId, LocalTime> rejected_until;  // From LAYOUTERROR.
+  // The stripes and servers of the replicas that SlowServerDetector has chosen.
+  absl::btree_set<std::pair<uint32_t, ServerId>> slow_replicas;
   // Servers whose copies of the file have stalled. They keep only their replicas in sync.
   absl::btree_set<ServerId> stalled_server_ids;
   LocalTime stall_expiry;
@@ -93,6 +95,8 @@ class FilePlanner {
   [[nodiscard]] bool has_full_server(uint32_t stripe) const;
   // True for an in-sync replica on a full server, while another writable one is not up.
   [[nodiscard]] bool is_full_replica_kept(uint32_t stripe, ServerId server_id) const;
+  // True for one of PlacementHints::slow_replicas, unless another replica of the stripe has failed.
+  [[nodiscard]] bool is_slow_replica_leaving(uint32_t stripe, ServerId server_id) const;
   // True for a syncing replica whose server has been down for repair_delay, while another replica
   // of the stripe is retired or due for repair.
   [[nodiscard]] bool is_repair_target_down(uint32_t stripe, ServerId server_id) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 #include <tuple>
 
 #include "metadata/placement/ring_selector.h"
@@ -76,6 +77,39 @@ StripeMap place_greedily(Runtime& runtime, std::vector<Candidate> candidates,
   return StripeMap(stripes);
 }
 
+// A ring has whole slots, so the replicas beyond a server's share are placed one by one.
+void apply_shares(Runtime& runtime, std::vector<Candidate>& candidates, StripeMap& stripes) {
+  const auto has_full_share = [](const Candidate& candidate) { return candidate.share == 1; };
+  if (std::ranges::all_of(candidates, has_full_share)) return;
+  const std::vector<uint32_t> replica_counts = stripes.count_writable_replicas();
+  absl::flat_hash_map<ServerId, uint32_t> domain_indexes;
+  for (Candidate& candidate : candidates) {
+    const ServerId id = candidate.server_id;
+    domain_indexes[id] = candidate.domain_index;
+    candidate.replica_count = id < replica_counts.size() ? replica_counts[id] : 0;
+  }
+  for (const Candidate& source : candidates) {
+    if (has_full_share(source)) continue;
+    const StripeList placed = stripes.find_stripes(source.server_id);
+    const double rounding = static_cast<double>(runtime.generate_random()) / 0x1p64;
+    const auto kept_count = static_cast<size_t>(source.share * placed.size() + rounding);
+    for (const uint32_t stripe : placed | std::views::drop(kept_count)) {
+      StripePlacement placement = stripes[stripe];
+      const Candidate* target = select_target(runtime, candidates, [&](const Candidate& candidate) {
+        return has_full_share(candidate) &&
+               std::ranges::none_of(placement.replicas, [&](const ReplicaPlacement& replica) {
+                 return replica.server_id != source.server_id &&
+                        domain_indexes.at(replica.server_id) == candidate.domain_index;
+               });
+      });
+      if (target == nullptr) continue;
+      std::ranges::find(placement.replicas, source.server_id, &ReplicaPlacement::server_id)
+          ->server_id = target->server_id;
+      stripes.set_stripe(stripe, std::move(placement));
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<uint32_t> count_domain_sizes(std::span<const Candidate> candidates) {
@@ -119,7 +153,7 @@ Candidate* select_target(Runtime& runtime, std::span<Candidate> candidates,
                          absl::FunctionRef<bool(const Candidate&)> is_eligible) {
   // A target receives the whole replica over the link that the writers fill; a source only sends.
   const auto get_rank = [](const Candidate& candidate) {
-    return std::tuple(candidate.is_suspected, candidate.copy_count.as_target,
+    return std::tuple(candidate.is_suspected, candidate.share < 1, candidate.copy_count.as_target,
                       candidate.total_copy_count.as_target, candidate.copy_count.as_source,
                       candidate.total_copy_count.as_source, candidate.replica_count);
   };
@@ -176,6 +210,7 @@ Placement select_placement(Runtime& runtime, RingSelector& rings, std::vector<Ca
   } else {
     placement.stripes =
         StripeMap(ring, rings.select_window(*ring, replica_count, stripe_count), stripe_count);
+    apply_shares(runtime, candidates, placement.stripes);
   }
   return placement;
 }

@@ -28,6 +28,7 @@ struct Candidate {
   uint32_t domain_index = 0;
   uint64_t free_bytes = 0;
   bool is_suspected = false;   // Used only if no other server will do.
+  double share = 1;            // Of the usual number of replicas; lower for a slow server.
   uint32_t replica_count = 0;  // Of the file that is being placed.
   CopyCount copy_count;        // Of that file.
   CopyCount total_copy_count;  // Of all files.

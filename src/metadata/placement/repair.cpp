@@ -114,8 +114,9 @@ Status Repair::reject_server(const Layout& layout, const pb::LayoutError::Reques
     return {};
 
   // A server that is merely avoided, as slow or recently unreachable, may have room.
-  detector.forget_slow_disks();
+  detector.forget_slow_servers();
   if (PlacementHints* hints = find_value(hints_, file.id)) {
+    hints->slow_replicas.clear();
     // An earlier time would also end the rejection above, and with it the moves that have started.
     const LocalTime now = term_.runtime.get_time();
     std::erase_if(hints->rejected_until,
@@ -169,6 +170,11 @@ void Repair::reject_stalled_target(const File& file, ServerId server_id) {
   LocalTime& move_deadline = move_deadlines_[file.id];
   move_deadline = std::max(move_deadline, hints.stall_expiry);
   schedule_file(file.id);
+}
+
+void Repair::move_slow_replica(FileId file_id, uint32_t stripe, ServerId server_id) {
+  hints_[file_id].slow_replicas.emplace(stripe, server_id);
+  schedule_file(file_id);
 }
 
 void Repair::process_report(const pb::ReplicaReport& report) {
@@ -312,12 +318,19 @@ void Repair::remove_finished_moves(const File& file) {
   std::erase_if(hints->moves, [&](const auto& entry) {
     return file.placement.stripes[entry.first].replicas.size() <= file.get_replica_count();
   });
+  // After a plan, a stripe without a further replica has no target for its slow one.
+  absl::erase_if(hints->slow_replicas, [&](const auto& entry) {
+    const StripePlacement stripe = file.placement.stripes[entry.first];
+    const ReplicaPlacement* replica = find_replica(stripe, entry.second);
+    return replica == nullptr ||
+           (replica->is_writable() && stripe.replicas.size() <= file.get_replica_count());
+  });
   if (count_syncing_replicas(file) > 0 || hints->sized_change_count != file.change_count) {
     hints->sized_change_count.reset();
     hints->stored_bytes.clear();
   }
   if (hints->moves.empty() && hints->rejected_until.empty() && hints->stalled_server_ids.empty() &&
-      !hints->sized_change_count) {
+      hints->slow_replicas.empty() && !hints->sized_change_count) {
     hints_.erase(file.id);
   }
 }

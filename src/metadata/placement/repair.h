@@ -5,6 +5,7 @@
 
 #include "metadata/placement/copy_stall_detector.h"
 #include "metadata/placement/file_planner.h"
+#include "metadata/placement/slow_server_detector.h"
 #include "protocol/layout.pb.h"
 
 namespace leasefs::metadata {
@@ -73,6 +74,7 @@ class Repair {
   // For every file that the client writes.
   void reject_domain(ClientId client_id, uint32_t domain_index);
   void reject_stalled_target(const File& file, ServerId server_id);
+  void move_slow_replica(FileId file_id, uint32_t stripe, ServerId server_id);
   // True for repair_delay from the first call on, if `file` is erasure-coded and has writers. Every
   // commit would wait for a new shard, whose server receives data_shard_count times its size.
   bool should_postpone_repairs(const File& file);
@@ -122,6 +124,8 @@ class Repair {
   std::map<FileId, Status> grant_refusals_;
   CopyStallDetector stall_detector_{term_, servers_, tracker_,
                                     std::bind_front(&Repair::reject_stalled_target, this)};
+  SlowServerDetector slow_server_detector_{term_, servers_,
+                                           std::bind_front(&Repair::move_slow_replica, this)};
   TaskScope scope_;
 };
 

@@ -238,10 +238,12 @@ std::vector<Candidate> DataServers::get_candidates() const {
     if (term_.state.get_server(server.id).is_draining()) continue;
     const auto disk_count =
         std::ranges::count(server.report.disks(), pb::DISK_UP, &pb::DiskStatus::state);
+    const double share = now < server.slow_until ? server.slow_share : 1;
     candidates.push_back({.server_id = server.id,
                           .domain_index = server.domain_index,
                           .free_bytes = term_.space_ledger.get_placeable_bytes(server.id),
-                          .is_suspected = now < std::max(server.suspected_until, server.slow_until),
+                          .is_suspected = now < server.suspected_until || share == 0,
+                          .share = share,
                           .disk_count = std::max<uint32_t>(disk_count, 1)});
   }
   return candidates;

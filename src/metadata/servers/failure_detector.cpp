@@ -27,10 +27,6 @@ constexpr int kCongestionTimeoutFactor = 10;
 constexpr size_t kLateServerCount = 3;
 constexpr int kTimeoutPerObservedDelay = 2;
 constexpr Duration kHeartbeatGapMemory = 8s;
-// A server with this many late heartbeats in a series pauses repeatedly, and counts as slow.
-constexpr size_t kMinStutterGapCount = 3;
-// Leaving a server costs copies, which slow others down. See journal/send-window.md.
-constexpr size_t kServersPerSlowServer = 64;
 // Fewer absent servers may have failed independently, even in a small cluster.
 constexpr size_t kMinOutageServerCount = 3;
 // After this many repair delays without a return, the remaining servers replace an absent majority.
@@ -95,8 +91,6 @@ void FailureDetector::record_heartbeat(RegisteredServer& server,
       set_health(server, Health::kUp);
     }
   }
-  if (server.activity.is_saturated() || server.activity.is_link_saturated())
-    detect_slowness(server);
 }
 
 void FailureDetector::record_closed_channel(RegisteredServer& server) {
@@ -109,7 +103,13 @@ void FailureDetector::record_removal(RegisteredServer& server) {
   set_health(server, Health::kDown, "it was removed");
 }
 
-void FailureDetector::forget_slow_disks() {
+void FailureDetector::mark_slow(ServerId server_id, double share) {
+  RegisteredServer& server = servers_[server_id - 1];
+  server.slow_until = term_.runtime.get_time() + kAvoidanceDuration;
+  server.slow_share = share;
+}
+
+void FailureDetector::forget_slow_servers() {
   for (RegisteredServer& server : servers_) server.slow_until = {};
 }
 
@@ -222,10 +222,6 @@ void FailureDetector::record_heartbeat_gap(RegisteredServer& server, Duration ga
     gaps.longest_duration = gap;
   }
   gaps.last_end_time = now;
-  if (++gaps.count >= kMinStutterGapCount && heartbeat_gaps_.size() < kLateServerCount &&
-      may_become_slow(server)) {
-    mark_slow(server, "it pauses repeatedly, and is far slower than the others");
-  }
 }
 
 void FailureDetector::remove_expired_gaps() {
@@ -290,47 +286,6 @@ bool FailureDetector::are_more_servers_failing(
     return server.is_up() && domain_indexes.contains(server.domain_index) &&
            now - server.last_heartbeat_time > kMissedHeartbeatSilence;
   });
-}
-
-void FailureDetector::detect_slowness(RegisteredServer& server) {
-  const LocalTime now = term_.runtime.get_time();
-  if (now < server.slow_until) return;
-  // The other servers of its domain may share the cause.
-  std::vector<const WriteActivity*> others;
-  for (const RegisteredServer& other : servers_) {
-    if (other.is_up() && other.domain_index != server.domain_index) {
-      others.push_back(&other.activity);
-    }
-  }
-  const WriteActivity& activity = server.activity;
-  if (activity.is_saturated() && activity.is_far_slower_than(others)) {
-    if (may_become_slow(server)) mark_slow(server, "its disk is far slower than the others");
-  } else if (activity.is_link_saturated() && activity.is_link_far_slower_than(others)) {
-    for (RegisteredServer& sibling : servers_) {
-      if (sibling.domain_index == server.domain_index && sibling.is_up() &&
-          sibling.activity.is_link_congested() &&
-          sibling.activity.is_link_far_slower_than(others) && may_become_slow(sibling)) {
-        mark_slow(sibling, "its network link is far slower than the others");
-      }
-    }
-  }
-}
-
-bool FailureDetector::may_become_slow(const RegisteredServer& server) const {
-  const LocalTime now = term_.runtime.get_time();
-  const size_t slow_count = count_independent_failures(
-      servers_,
-      [&](const RegisteredServer& other) { return &other == &server || now < other.slow_until; });
-  return now >= server.slow_until &&
-         slow_count <= std::max<size_t>(1, servers_.size() / kServersPerSlowServer);
-}
-
-void FailureDetector::mark_slow(RegisteredServer& server, std::string_view reason) {
-  spdlog::warn("written files leave data server {}: {}", term_.state.get_server(server.id).name(),
-               reason);
-  server.slow_until = term_.runtime.get_time() + kAvoidanceDuration;
-  server.slow_reason = reason;
-  on_change_();
 }
 
 }  // namespace leasefs::metadata

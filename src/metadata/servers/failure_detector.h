@@ -1,4 +1,4 @@
-// Decides which data servers are down or slow, and follows the outages of the cluster and of its
+// Decides which data servers are down, and follows the outages of the cluster and of its
 // failure domains. docs/design/protocol.md has the state table.
 #pragma once
 
@@ -19,8 +19,8 @@ namespace leasefs::metadata {
 // file.
 class FailureDetector {
  public:
-  // `on_change` is invoked after a server's health has changed, it has become slow or has rejoined,
-  // or an outage has ended.
+  // `on_change` is invoked after a server's health has changed, it has rejoined, or an outage has
+  // ended.
   FailureDetector(Term& term, std::deque<RegisteredServer>& servers,
                   std::function<void()> on_change);
 
@@ -40,8 +40,10 @@ class FailureDetector {
 
   // True if the disk has stalled for long enough to keep its server from coming up again.
   [[nodiscard]] bool is_disk_stalled(const pb::Heartbeat::Request& heartbeat) const;
-  // Lets written files use the servers that were found to be slow.
-  void forget_slow_disks();
+  // Until kAvoidanceDuration has passed, the server gets `share` of its replicas of new files.
+  void mark_slow(ServerId server_id, double share);
+  // Lets files use the servers that were found to be slow.
+  void forget_slow_servers();
 
  private:
   // The recent heartbeats of one server that were late.
@@ -49,7 +51,6 @@ class FailureDetector {
     LocalTime longest_end_time;
     Duration longest_duration{};
     LocalTime last_end_time;
-    size_t count = 0;
   };
 
   void set_health(RegisteredServer& server, Health health, std::string reason = {});
@@ -67,10 +68,6 @@ class FailureDetector {
   // them and has missed a heartbeat. The verdict then waits for it, for up to failure_timeout.
   [[nodiscard]] bool are_more_servers_failing(
       const std::map<ServerId, const char*>& failures) const;
-  void detect_slowness(RegisteredServer& server);
-  // False if too many servers are slow already.
-  [[nodiscard]] bool may_become_slow(const RegisteredServer& server) const;
-  void mark_slow(RegisteredServer& server, std::string_view reason);
 
   Term& term_;
   std::deque<RegisteredServer>& servers_;

@@ -31,7 +31,7 @@ struct RegisteredServer {
   LocalTime last_heartbeat_time;  // Of a server that is ready.
   LocalTime last_progress_time;   // The last heartbeat, less its disk stall.
   LocalTime suspected_until;      // A client could not reach it.
-  LocalTime slow_until;           // It was far slower than the others.
+  LocalTime slow_until;           // Written replicas have left it for its slowness.
   LocalTime last_copy_time;       // The last heartbeat that showed progress of its copies.
   bool has_empty_disk = false;    // It started without data, and has not been absent since.
   // While kDown: health_change_time, or the end of a later outage of the cluster.
@@ -41,7 +41,7 @@ struct RegisteredServer {
   bool is_rejoining = false;
   WriteActivity activity;
   std::string down_reason;
-  std::string slow_reason;
+  double slow_share = 1;          // Of the usual number of replicas, until slow_until.
   ClusterTime serve_until = 0;    // The latest that any term has granted.
   pb::Heartbeat::Request report;  // The last heartbeat, without its lists.
 

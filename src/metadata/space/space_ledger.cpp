@@ -9,8 +9,6 @@
 namespace leasefs::metadata {
 namespace {
 
-// Smaller replicas are not tracked; a copy of one fits into a data server's reserve.
-constexpr uint64_t kMinTrackedReplicaBytes = 64 * kKiB;
 // About this many replicas are asked for their sizes in one heartbeat.
 constexpr size_t kMaxRequestedSizeCount = 4096;
 // The targets of a file with more stripes or servers are not counted one by one. Its replicas are
@@ -52,8 +50,8 @@ uint64_t estimate_fragmented_bytes(const pb::ReplacementReserve& reserve,
   if (sizes.size() < 2) return 0;
   std::ranges::nth_element(sizes, sizes.begin() + 1, std::greater());
   // Similar sizes fit if each replica gets the space of the largest.
-  const uint64_t max_count =
-      reserve.total_bytes() / std::max(std::ranges::min(sizes), kMinTrackedReplicaBytes);
+  const uint64_t max_count = reserve.total_bytes() / std::max(std::ranges::min(sizes),
+                                                              SpaceLedger::kMinTrackedReplicaBytes);
   const auto padded_bytes = static_cast<uint64_t>(
       std::min<absl::uint128>(absl::uint128(max_count) * reserve.max_replica_bytes(), UINT64_MAX));
   return std::min({(disk_count - 1) * sizes[1],
@@ -589,6 +587,12 @@ pb::ReplacementReserve SpaceLedger::get_replacement_reserve(ServerId id) const {
   reserve.set_max_replica_bytes(std::max(
       server.max_replacement_bytes, server.spare_sizes.empty() ? 0 : *server.spare_sizes.rbegin()));
   return reserve;
+}
+
+uint64_t SpaceLedger::get_reported_bytes(ServerId id, FileId file_id, uint32_t stripe) const {
+  if (id >= servers_.size()) return 0;
+  const uint64_t* byte_count = find_value(servers_[id].replica_bytes, std::pair(file_id, stripe));
+  return byte_count != nullptr ? *byte_count : 0;
 }
 
 uint64_t SpaceLedger::get_replica_bytes(FileId file_id, uint32_t stripe) const {

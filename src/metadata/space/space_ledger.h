@@ -25,6 +25,8 @@ class SpaceLedger {
   static constexpr uint64_t kMaxInodeCount = uint64_t{1} << 40;
   // For the replica, its growth, and the space that the target then keeps for a replacement.
   static constexpr uint64_t kTargetBytesPerMovedByte = 3;
+  // Smaller replicas are not tracked; a copy of one fits into a data server's reserve.
+  static constexpr uint64_t kMinTrackedReplicaBytes = 64 * kKiB;
 
   struct ServerSpace {
     bool has_report = false;
@@ -155,6 +157,8 @@ class SpaceLedger {
   [[nodiscard]] pb::ReplacementReserve get_replacement_reserve(ServerId id) const;
   // The size of a replica of the stripe, with uncommitted batches; 0 for a file without grants.
   [[nodiscard]] uint64_t get_replica_bytes(FileId file_id, uint32_t stripe) const;
+  // As get_replica_bytes(), for the writable replica on one server; 0 if it is not tracked.
+  [[nodiscard]] uint64_t get_reported_bytes(ServerId id, FileId file_id, uint32_t stripe) const;
 
  private:
   struct ReclaimRequest {

@@ -67,12 +67,23 @@ Duration CheckpointFixture::run_checkpoint() {
   return stall;
 }
 
-uint64_t CheckpointFixture::get_epoch(const std::string& path) {
+Placement CheckpointFixture::fetch_placement(const std::string& path) {
   pb::DescribeLayout::Request request;
   *request.mutable_location() = client::make_location(path);
-  return simulator.run_task(cluster.call_as_operator<pb::DescribeLayout>(request))
-      ->placement()
-      .epoch();
+  const auto reply = simulator.run_task(cluster.call_as_operator<pb::DescribeLayout>(request));
+  return decode_placement(reply.value().placement()).value();
+}
+
+uint64_t CheckpointFixture::get_epoch(const std::string& path) {
+  return fetch_placement(path).epoch;
+}
+
+size_t CheckpointFixture::count_file_replicas(const std::string& path, size_t server_index) {
+  const auto status = simulator.run_task(cluster.call_as_operator<pb::GetStatus>({})).value();
+  const auto server = std::ranges::find(status.data_servers(),
+                                        cluster.get_data_machines()[server_index]->get_name(),
+                                        &pb::DataServerStatus::name);
+  return fetch_placement(path).stripes.find_stripes(server->server_id()).size();
 }
 
 }  // namespace leasefs::simulation

@@ -1,6 +1,7 @@
 // The fixture of checkpoints on data servers whose disks have a limited bandwidth.
 #pragma once
 
+#include "protocol/placement.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace leasefs::simulation {
@@ -32,11 +33,13 @@ class CheckpointFixture : public testing::Test {
   Duration run_checkpoint();
   // By default of that file.
   uint64_t get_epoch(const std::string& path = "/file");
+  size_t count_file_replicas(const std::string& path, size_t server_index);
 
   Simulator simulator{1};
   Cluster cluster;
 
  private:
+  Placement fetch_placement(const std::string& path);
   Task<Status> write_segment(size_t rank, std::string path, uint64_t segment_size);
 
   CheckpointShape shape_;

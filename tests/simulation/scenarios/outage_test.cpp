@@ -266,7 +266,8 @@ TEST_P(RackLossTest, RemainingLinksShareTheReplacements) {
 
 INSTANTIATE_TEST_SUITE_P(RackCounts, RackLossTest, testing::Values(10, 4, 3));
 
-TEST_F(OutageTest, FilesLeaveAServerThatPausesRepeatedly) {
+// The queue in front of the link bridges these pauses. LongTailTest has some that cost time.
+TEST_F(OutageTest, ServerThatPausesRepeatedlyAndKeepsUpKeepsItsReplicas) {
   for (const Machine* server : servers) {
     network.set_link_rate(server->get_node(), kRackedLinkRate / 3);
   }
@@ -275,8 +276,8 @@ TEST_F(OutageTest, FilesLeaveAServerThatPausesRepeatedly) {
     simulator.schedule_event(time, [&] { node.set_paused(true); });
     simulator.schedule_event(time + 1s, [&] { node.set_paused(false); });
   }
-  EXPECT_LT(write_checkpoint(), 3 * kNormalStall + 5s);
-  EXPECT_EQ(max_epoch, 2);
+  EXPECT_LT(write_checkpoint(), 3 * kNormalStall);
+  EXPECT_EQ(max_epoch, 1);
 }
 
 constexpr CheckpointShape kSlowRackShape{.server_count = 15,

@@ -583,20 +583,37 @@ TEST_F(RepairTest, ReportsOfAMinorityRetireOneServerAtATime) {
   }
 }
 
-// Every server writes 1 MiB per heartbeat. Servers 0 and 1 are always busy, the others for 5%.
+// Every server writes 10 MiB/s. Servers 0 and 1 are always busy, the others for 5% of the time.
 class SlowDiskTest : public RepairTest {
  protected:
+  static constexpr size_t kSlowServerCount = 2;
+
+  // The replicas on the slow servers have `slow_replica_bytes`, and the others 8 MiB.
+  void write_file(uint64_t slow_replica_bytes = kMiB) {
+    const pb::Layout layout = open_with_one_round("/file");
+    const Placement placement = get_placement("/file");
+    for (size_t index = 0; index < data_servers_.size(); ++index) {
+      FakeDataServer& server = data_servers_[index];
+      for (const uint32_t stripe : placement.stripes.find_stripes(server.id)) {
+        pb::ReplicaSize& size = *server.heartbeat.mutable_space()->add_resized_replicas();
+        size.set_file_id(layout.file_id());
+        size.set_stripe(stripe);
+        size.set_stored_bytes(index < kSlowServerCount ? slow_replica_bytes : 8 * kMiB);
+      }
+    }
+  }
+
   // Returns how many servers the status then lists as slow.
   size_t count_slow_servers_after_load(uint64_t copied_bytes_per_step) {
     constexpr Duration kStep = 20ms;
     for (Duration time = 0s; time < 5s; time += kStep) {
       for (size_t index = 0; index < data_servers_.size(); ++index) {
         pb::Heartbeat::Request& heartbeat = data_servers_[index].heartbeat;
-        const bool is_slow = index < 2;
-        heartbeat.set_written_bytes(heartbeat.written_bytes() + kMiB / 5);
+        const bool is_slow = index < kSlowServerCount;
+        heartbeat.mutable_flow()->set_received_bytes(heartbeat.flow().received_bytes() + kMiB / 5);
         heartbeat.set_copied_bytes(heartbeat.copied_bytes() + copied_bytes_per_step);
         heartbeat.set_write_busy_ns(heartbeat.write_busy_ns() + kStep.count() / (is_slow ? 1 : 20));
-        heartbeat.set_backlog_bytes(is_slow ? 10 * kMiB : 0);
+        heartbeat.set_backlog_bytes(is_slow ? 40 * kMiB : 0);
       }
       simulator_.run_for(kStep);
     }
@@ -607,16 +624,24 @@ class SlowDiskTest : public RepairTest {
 };
 
 TEST_F(SlowDiskTest, SmallClusterLeavesOnlyOneSlowServer) {
+  write_file();
   EXPECT_EQ(count_slow_servers_after_load(0), 1);
 }
 
 TEST_F(SlowDiskTest, ServerThatAlsoCopiesSlowlyIsSlow) {
+  write_file();
   EXPECT_EQ(count_slow_servers_after_load(kMiB / 5), 1);
 }
 
 TEST_F(SlowDiskTest, ServerIsNotSlowWhileItReceivesACopy) {
-  EXPECT_EQ(count_slow_servers_after_load(kMiB), 0);
+  write_file();
+  EXPECT_EQ(count_slow_servers_after_load(3 * kMiB), 0);
   EXPECT_EQ(count_slow_servers_after_load(0), 1);
+}
+
+TEST_F(SlowDiskTest, ServerWhoseReplicasDoNotLagIsNotSlow) {
+  write_file(8 * kMiB);
+  EXPECT_EQ(count_slow_servers_after_load(0), 0);
 }
 
 }  // namespace

@@ -1,0 +1,74 @@
+# One rule for slow servers
+
+## Problem
+
+The first 2 TB checkpoint took 772 s where the links need 400 ([time-table.md](time-table.md)). One server ran at 69% of the others' rate throughout, and was never
+relieved, because the verdicts needed a factor of four. Sixteen others were evacuated completely, mostly after a slowdown of seconds, at 5 to 18 GB each.
+There were three verdicts (disk, link, late heartbeats), and each was all or nothing.
+
+## Rule
+
+A server *loses time* while writes wait for it and its replicas lag behind their peers: each second, less what the median server would have needed for the same bytes.
+Replicas move once that sum exceeds the cost of a move, and the server keeps the share that its mean rate supports. This is the ski-rental rule: nobody knows whether a slowdown
+will last, and waiting until the loss equals the price bounds the regret of both errors. [protocol.md](../docs/design/protocol.md#repair-drain-and-rebalance) has the terms.
+
+## Options
+
+Simulated stalls are single runs with seed 1. "Real" is the `slow-rack` command of [outages-and-racks.md](outages-and-racks.md), on 10 cores of a machine with a load average of about 100.
+
+| Question | Option | Result |
+| --- | --- | --- |
+| Evidence that the server is the cause | Its queue alone | Not built: one slow client also fills a server's queue |
+| | The lag behind the peers alone | Not built: a client that cannot reach a server also causes it. Both are required. |
+| | Also the lag of syncing replicas, and progress as stored bytes | A cascade: 72 and 78 epochs, 55 s for 24. A new epoch makes every server refuse the WRITEs in its link's queue, so it seemed to stand still. Progress now counts refused bytes, and syncing replicas have no lag. |
+| | The lag without the disk's backlog | A disk at a tenth: 6.8 s against a limit of 6. Replica sizes include bytes that are not yet durable. |
+| How many replicas stay | As many as the rate supports | Three of 40 servers at half speed: 21.7 s, ideal 16.6. They never regain the lost time. |
+| | 80% of that (chosen) | 19.1 s |
+| Sharing an epoch | Every server that has lost half of its cost | Fine in the simulator. Real: 38.1 and 26.5 s, with 70 verdicts, mostly against healthy servers. A batch of 1 MiB counts only when complete, and four that share a link of 2 MiB/s show no progress for 2 s. |
+| | Only a failure domain, judged by its mean; the cost includes the bytes in flight and the loss of unrelated servers | Real: 20.7 s, 14 verdicts, all in the slow rack. But the simulated deficit of 31% took 31.6 s for 26.8, and the rack 18.1 for 6.1: many small transfers in flight hide no progress. |
+| | The bytes in flight count only up to the longest time without a finished transfer (chosen) | Below |
+| | Count bytes as they are read from the sockets | Not built: `SO_RCVLOWAT` batches those reads too |
+| New files | Fewer slots in the ring | Not built: a server has one slot. The excess replicas become explicit stripes at creation, without an epoch. |
+| Commits during the copy | Keep the slow replica writable, so that commits need not wait | Not built. A commit needs CONFIRM from every writable replica, so it would wait for the new one anyway, and the slow one would keep delaying writes. It needs a replica state that takes no part in commits. The rule bounds that wait by the time already lost. |
+
+## Results
+
+`slow_server_test.cpp`, with 16 writers and two files. The ideal is the bytes divided by the sum of the rates.
+
+| Servers, link | Fault | Ideal, s | Old | New |
+| --- | --- | --- | --- | --- |
+| 20, 1 MiB/s | One link at 69% | 24.4 | 36.5 | 27.8 |
+| 20, 2 MiB/s | Three disks at half of the link's rate | 17.3 | 34.9 | 19.9 |
+| 20, 1 MiB/s | One server pauses 1 s in 1.5 | 25.3 | 27.2 | 26.7 |
+| 20, 1 MiB/s | Four disks have a latency of 0.5 s for 4 s | 24.0 | 24.0 | 24.0, no move |
+| 6, 8 MiB/s | One disk at a sixth for 3 s | 14.0 | Not run | 17.4, no move |
+| 200, 1 MiB/s | A rack at a tenth | 4.4 | Failed after 128 | 6.3 |
+| 200, 1 MiB/s | One link at 69% | 14.0 | 20.3 | 17.6 |
+| 200, 1 MiB/s | One server pauses 1 s in 1.5 | 14.1 | 15.8 | 15.7 |
+| 200, 1 MiB/s | Four links at a fifth for 4 s, one stripe per server | 14.0 | Failed after 137 | 22.3, one epoch |
+
+The last three rows need 5 GB of memory, so they are not in the tests. They ran with the version in which all servers shared an epoch.
+
+Real processes, 200 servers and 20 mounts, one run each on the loaded machine, every byte verified. The old code was not run beside them; it took 25 s on an idle machine.
+
+| Version | Fault | Stall, s | Verdicts |
+| --- | --- | --- | --- |
+| With the full bytes in flight as a cost | None | 16.1 | None |
+| A file without a lag stays unless it is half as large as the lagging ones | Slow rack | 21.8 | 28, all in that rack; eight servers needed a second one for a file that had stayed |
+| It also moves if its copy is cheaper than the epoch (chosen) | Slow rack | 21.2 | 20; one server 7 s after the others |
+
+The goal of 16.1 s is missed: the undisturbed checkpoint already takes that long, and the rack adds 5 s, where it added 9.
+
+## Limits and wrong guesses
+
+- The old code's two failures are partly the simulator's. Its links report no TCP progress, so a client replaces a connection whose payload has waited for 3 s, and sends it again into the same queue.
+  Links of 0.5 MiB/s collapse that way with either rule.
+- A simulated disk fixes a transfer's time when it is submitted, so a slowdown of 3 s to 256 KiB/s lasted over 10 s. Such disks also count as down, because no operation ends within `failure_timeout`.
+  That verdict is unchanged, and still moves all written replicas, whatever they cost.
+- In a short checkpoint, moves are cheap, so a slowdown of 3 s still causes them, and they are not undone.
+- A deficit of 31% is acted on after about 11 s, which a checkpoint of 14 s hardly repays.
+- A file with one mirror has no peer to compare with, and stays. A slow server that holds only syncing replicas is not relieved either. The old verdicts covered both.
+- Two equally slow racks count as each other's noise. The clients' reports remain for that case.
+- The share of new files lasts for a minute, so a later checkpoint pays for the detection again.
+- `test_network_outage_moves_no_replica` keeps its expected failure. No server counted as slow in three runs, which the test now asserts, but in one a server again returned 12 s after the others.
+- Not run: the 2 TB checkpoint with this rule.
