@@ -93,3 +93,26 @@ without `--erasure-coding 8+2`, on 32 otherwise idle AMD EPYC cores, at commit a
 | Grid | 8.47, 8.27, 8.28 | 5.31, 5.33, 5.28 | 1.56 | 259, 273, 276 | 269, 270, 274 |
 
 Segmented exceeds 1.6 because its mirrored runs used only 93% of the links. The whole runs took 16% more processor time.
+
+The following are three runs each of 8+2 on the same machine, at commit 915b7352, through mounts unless they are copies.
+
+| Measure | Result | Target |
+| --- | --- | --- |
+| Strided stall on model data (`rectilinear_grid_3D.nc`), as above | 2.55, 2.54, 2.57 s: 3.2 times the incompressible mirrors of the earlier runs | 2.8 times |
+| Strided stall with `--servers 50 --link-mib-s 8 --seconds 10` | 6.82, 6.76, 6.70 s | |
+| One server hangs halfway | 6.91, 7.01, 6.95 s | 9.1 s |
+| Two are killed halfway | 8.20, 9.45, 9.23 s | 11.4 s |
+| Two hang at 90% | 10.96, 10.61, 10.55 s | 11.4 s |
+| Median direct read of 4 KiB, idle, without added delay | 1.21, 1.12, 1.08 ms; mirrors 0.83, 0.89, 0.78 | Twice |
+| The same of 64 KiB | 1.36, 1.34, 1.30 ms; mirrors 0.90, 0.93, 0.79 | Twice |
+| Restart read with 2 of 20 servers down, strided and grid | 175 to 183 and 200 to 204 MiB/s; healthy mirrors 211 to 247 and 221 to 232 | 60% |
+| Stored bytes of 1,600 MiB on 50 servers | 1.311, 1.310, 1.313 times; 1.284 in one run of 640 MiB on 20 | 1.30: missed |
+| Rebuild of one of those 50 servers, 324 to 340 MiB received | 2.54, 2.67, 2.53 s: 77% of the busiest link, 16% of all links | 70% of all: missed |
+| Grid of 8,000 MiB on 10 servers whose links are no limit | 7.50, 6.95, 8.33 s; mirrors 8.03, 6.38, 7.31 | |
+| Its restart read | 2,341, 2,461, 2,211 MiB/s; mirrors 3,330, 3,289, 3,375 | 90%: missed |
+
+- Where the links are no limit, 8+2 gains nothing, and reads reach 70% of mirrors. The likely cause is that a READ of 1 MiB
+  becomes eight calls and eight lookups; it was not profiled. Larger READs and batches for these files were not tried.
+- The rebuild lasts as long as its busiest link needs, which receives five times the mean. A shard has one target, and the checkpoint
+  had few shards on the failed server.
+- With 4,000 mounts a fragment has about 5 kB. On 303 machines that run was bound by the processors, and had 2.3 million WRITEs.
