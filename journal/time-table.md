@@ -135,3 +135,8 @@ At commit 052b07a, on 303 other machines of the same kind, one run each. The two
 - **A new failure.** In the grids of 128 ranks nothing was busy except the metadata server's logic thread, which spent 5 to 15 ms on each request for stamps.
   With interception it lost its leader lease. Tests with a few mounts had not shown that. See [staging-buffers](staging-buffers.md).
 - With 128 ranks and segments, one slow server fills each mount's send window, so all servers run at its rate and none appears late.
+
+## The question after the rule for slow servers
+
+Does the [new rule](slow-servers.md) shorten the tail of the 2 TB checkpoint among machines whose speeds really vary, and does the grid of 128 ranks now leave the
+metadata server idle? Neither shows on one machine.
