@@ -41,7 +41,7 @@ Simulated stalls are single runs with seed 1. "Real" is the `slow-rack` command 
 | 20, 2 MiB/s | Three disks at half of the link's rate | 17.3 | 34.9 | 19.9 |
 | 20, 1 MiB/s | One server pauses 1 s in 1.5 | 25.3 | 27.2 | 26.7 |
 | 20, 1 MiB/s | Four disks have a latency of 0.5 s for 4 s | 24.0 | 24.0 | 24.0, no move |
-| 6, 8 MiB/s | One disk at a sixth for 3 s | 14.0 | Not run | 17.4, no move |
+| 6, 8 MiB/s | One disk at a sixth for 3 s | 14.0 | 19.3, evacuated | 17.4, no move |
 | 200, 1 MiB/s | A rack at a tenth | 4.4 | Failed after 128 | 6.3 |
 | 200, 1 MiB/s | One link at 69% | 14.0 | 20.3 | 17.6 |
 | 200, 1 MiB/s | One server pauses 1 s in 1.5 | 14.1 | 15.8 | 15.7 |
@@ -70,5 +70,5 @@ The goal of 16.1 s is missed: the undisturbed checkpoint already takes that long
 - A file with one mirror has no peer to compare with, and stays. A slow server that holds only syncing replicas is not relieved either. The old verdicts covered both.
 - Two equally slow racks count as each other's noise. The clients' reports remain for that case.
 - The share of new files lasts for a minute, so a later checkpoint pays for the detection again.
-- `test_network_outage_moves_no_replica` keeps its expected failure. No server counted as slow in three runs, which the test now asserts, but in one a server again returned 12 s after the others.
+- `test_network_outage_moves_no_replica` keeps its expected failure. No server counted as slow in four runs, which the test now asserts, but in one a server again returned 12 s after the others.
 - Not run: the 2 TB checkpoint with this rule.
