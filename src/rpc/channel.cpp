@@ -124,6 +124,7 @@ void PendingReply::send() && {
 void Channel::receive_frame(Frame frame) {
   last_receive_time_ = runtime_.get_time();
   last_arrival_time_ = frame.arrival_time.value_or(last_receive_time_);
+  if (frame.kind != FrameKind::kRequest) last_reply_time_ = last_receive_time_;
   const uint64_t call_id = frame.call_id;
   switch (frame.kind) {
     case FrameKind::kRequest:

@@ -150,6 +150,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   [[nodiscard]] size_t get_pending_call_count() const { return pending_calls_.size(); }
   // The time of the last received frame, or of the creation of the channel.
   [[nodiscard]] LocalTime get_last_receive_time() const { return last_receive_time_; }
+  // The time of the last reply or error frame. Only those show that the peer receives frames.
+  [[nodiscard]] LocalTime get_last_reply_time() const { return last_reply_time_; }
   // Keeps its last value after the channel has closed.
   [[nodiscard]] SendProgress get_send_progress() const {
     return is_open() ? connection_->get_send_progress() : final_send_progress_;
@@ -209,6 +211,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   uint64_t next_call_id_ = 1;
   size_t running_request_count_ = 0;
   LocalTime last_receive_time_;
+  LocalTime last_reply_time_ = LocalTime::min();
   LocalTime last_arrival_time_;
   std::shared_ptr<LocalTime> next_departure_time_;
   uint64_t owner_id_ = 0;

@@ -225,8 +225,9 @@ void MetadataLink::adopt_candidate() {
 void MetadataLink::watch_channel() {
   const LocalTime now = runtime_.get_time();
   const Duration silence = now - channel_->get_last_receive_time();
-  const Duration unanswered =
-      probed_channel_ == channel_ ? std::min(silence, now - last_probe_time_) : 0ns;
+  // The server's requests can arrive while TCP's backoff still holds up the other direction.
+  const LocalTime wait_start_time = std::max(last_probe_time_, channel_->get_last_reply_time());
+  const Duration unanswered = probed_channel_ == channel_ ? now - wait_start_time : 0ns;
   if (unanswered >= kSearchDelay) {
     search_end_time_ = now + kSearchRetention;
     const Duration congested_delay =

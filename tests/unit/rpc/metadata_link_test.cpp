@@ -18,30 +18,57 @@ Task<Result<Response<M>>> reply_with_term(ChannelPointer& channel, Call<M> call)
   co_return reply;
 }
 
-// An open channel would invoke the close callback of the destroyed link.
-TEST(MetadataLinkTest, DestructorClosesAChannelThatHasOtherReferences) {
-  simulation::Simulator simulator(1);
-  simulation::SimulatedNetwork network(simulator);
+class ConnectedLinkTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    dispatcher.add_handler<pb::Locate>(
+        Role::kClient, std::bind_front(reply_with_term<pb::Locate>, std::ref(server_channel)));
+    dispatcher.add_handler<pb::Probe>(
+        Role::kClient, std::bind_front(reply_with_term<pb::Probe>, std::ref(server_channel)));
+    ASSERT_TRUE(server.listen(network.attach_node(server_node, Role::kServer), "server:1"));
+    link =
+        std::make_unique<MetadataLink>(client_node, network.attach_node(client_node, Role::kClient),
+                                       MetadataLink::Options{.addresses = {"server:1"}});
+    ASSERT_TRUE(simulator.run_until([&] { return link->get_channel() != nullptr; }));
+  }
+
+  simulation::Simulator simulator{1};
+  simulation::SimulatedNetwork network{simulator};
   simulation::Node& server_node = simulator.add_node("server");
   simulation::Node& client_node = simulator.add_node("client");
   ChannelPointer server_channel;
   Dispatcher dispatcher;
-  dispatcher.add_handler<pb::Locate>(
-      Role::kClient, std::bind_front(reply_with_term<pb::Locate>, std::ref(server_channel)));
-  dispatcher.add_handler<pb::Probe>(
-      Role::kClient, std::bind_front(reply_with_term<pb::Probe>, std::ref(server_channel)));
-  Server server(server_node, dispatcher, nullptr);
-  ASSERT_TRUE(server.listen(network.attach_node(server_node, Role::kServer), "server:1"));
-  auto link =
-      std::make_unique<MetadataLink>(client_node, network.attach_node(client_node, Role::kClient),
-                                     MetadataLink::Options{.addresses = {"server:1"}});
-  ASSERT_TRUE(simulator.run_until([&] { return link->get_channel() != nullptr; }));
+  Server server{server_node, dispatcher, nullptr};
+  std::unique_ptr<MetadataLink> link;
+};
 
+// An open channel would invoke the close callback of the destroyed link.
+TEST_F(ConnectedLinkTest, DestructorClosesAChannelThatHasOtherReferences) {
   const ChannelPointer client_channel = link->get_channel();
   link.reset();
   EXPECT_FALSE(client_channel->is_open());
   simulator.run_for(1s);
   EXPECT_FALSE(server_channel->is_open());
+}
+
+// After an outage, TCP's backoff can hold up one direction for as long again.
+TEST_F(ConnectedLinkTest, ConnectionThatOnlyReceivesRequestsIsReplaced) {
+  const ChannelPointer stalled_channel = link->get_channel();
+  const ChannelPointer sending_channel = server_channel;
+  std::optional<uint64_t> stalled_id;
+  network.set_frame_filter([&](const simulation::FrameEvent& event) {
+    if (!stalled_id) stalled_id = event.connection_id;
+    const bool is_stalled = &event.source == &client_node && event.connection_id == *stalled_id;
+    return is_stalled ? simulation::FrameAction::kDrop : simulation::FrameAction::kDeliver;
+  });
+  link->request_probe(0s);
+  for (int index = 0; index < 40; ++index) {
+    sending_channel->send_notification<pb::Probe>({});
+    simulator.run_for(100ms);
+  }
+  network.set_frame_filter(nullptr);
+  EXPECT_FALSE(stalled_channel->is_open());
+  EXPECT_NE(link->get_channel(), nullptr);
 }
 
 Task<Result<Response<pb::Probe>>> answer_probe_late(Runtime& runtime, int& probe_count,
