@@ -1,6 +1,6 @@
 # Shared prefetching, time bounds in READ replies, and packed commits
 
-A model that had not written these changes reviewed them. It found no defect.
+A model that had not written these changes reviewed them. It found no defect. The time bounds were [removed later](../restart-reads.md#the-probe), for a stale read after a shared clock stop.
 
 | Read | Question | Finding |
 | --- | --- | --- |
