@@ -25,6 +25,12 @@ std::vector<Machine*> list_pointers(const std::vector<std::unique_ptr<T>>& machi
   return pointers;
 }
 
+bool has_failing_disk(DataMachine& machine) {
+  return std::ranges::any_of(machine.list_disks(), [](SimulatedDisk* disk) {
+    return disk->get_options().error_probability > 0;
+  });
+}
+
 }  // namespace
 
 FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, FaultOptions options)
@@ -195,6 +201,17 @@ Task<bool> FaultInjector::may_destroy_data(const DataMachine& machine) {
   co_return true;
 }
 
+Task<bool> FaultInjector::may_fail_disk(const DataMachine& machine) {
+  if (!cluster_.get_options().erasure_coding) co_return true;
+  const auto other = std::ranges::find_if(unreliable_machines_, [&](DataMachine* candidate) {
+    return candidate != &machine && has_failing_disk(*candidate);
+  });
+  if (other == unreliable_machines_.end()) co_return true;
+  const DataMachine& further = &machine == unreliable_machines_.front() ? **other : machine;
+  if (!co_await may_destroy_data(further)) co_return false;
+  co_return other_fault_count_ == 0;
+}
+
 SimulatedDisk& FaultInjector::draw_disk(DataMachine& machine) {
   const std::vector<SimulatedDisk*> disks = machine.list_disks();
   return disks.size() == 1 ? *disks.front() : *random_.draw_element(disks);
@@ -203,7 +220,11 @@ SimulatedDisk& FaultInjector::draw_disk(DataMachine& machine) {
 Task<> FaultInjector::run_fault(Fault fault) {
   cluster_.get_report().increment_counter(fmt::format("fault {}", fault.name));
   spdlog::info("FAULT {} starts", fault.name);
+  const bool injects_disk_errors = fault.inject == &FaultInjector::swap_disk ||
+                                   fault.inject == &FaultInjector::fail_disk_operations;
+  if (!injects_disk_errors) ++other_fault_count_;
   co_await (this->*fault.inject)();
+  if (!injects_disk_errors) --other_fault_count_;
   spdlog::info("FAULT {} ends", fault.name);
 }
 
@@ -401,6 +422,7 @@ Task<> FaultInjector::fill_disk() {
 Task<> FaultInjector::fail_disk_operations() {
   DataMachine& machine = draw_unreliable_machine();
   SimulatedDisk& disk = draw_disk(machine);
+  if (!co_await may_fail_disk(machine)) co_return;
   spdlog::info("the disk of {} returns errors", machine.get_name());
   disk.get_options().error_probability = random_.draw_value({0.02, 0.2, 1.0});
   co_await sleep_for_fault_duration();
@@ -449,6 +471,7 @@ Task<> FaultInjector::swap_disk() {
   const SimulatedDisk::Snapshot snapshot =
       random_.draw_boolean() ? disk.take_snapshot() : SimulatedDisk::Snapshot();
   co_await sleep_for_fault_duration();
+  if (!co_await may_fail_disk(machine)) co_return;
   spdlog::info("disk {} of {} fails", index, machine.get_name());
   disk.get_options().error_probability = 1;
   co_await sleep_for(node_, 2500ms);

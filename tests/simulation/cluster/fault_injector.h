@@ -49,6 +49,10 @@ class FaultInjector {
   // Shards that were written while others were retired survive only one loss. So all but the first
   // unreliable machine lose data only while the reliable ones have enough shards of every stripe.
   Task<bool> may_destroy_data(const DataMachine& machine);
+  // A shard with I/O errors is unreadable, so errors on a second machine count as a further loss.
+  // They also require that no other fault is running: it can keep an uncommitted batch from a
+  // reliable shard, which the placement lists as in sync until it is retired for the commit.
+  Task<bool> may_fail_disk(const DataMachine& machine);
   SimulatedDisk& draw_disk(DataMachine& machine);
   Task<> run_fault(Fault fault);
   Task<> sleep_for_fault_duration();
@@ -116,6 +120,7 @@ class FaultInjector {
   std::map<std::string, uint64_t> fault_point_counts_;
   std::vector<const Node*> preferred_nodes_;
   std::vector<Fault> faults_;
+  size_t other_fault_count_ = 0;  // Running faults that inject no disk errors.
   TaskScope scope_;
 };
 
