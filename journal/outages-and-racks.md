@@ -132,3 +132,9 @@ No run logged a slow server or an expiry.
 | The rows about hung disks, drains and replacement space | Not examined |
 | `RebalanceCancelsNamesAndRetriesStalledMoves` | Changed: only the new server's copies stall. With all stalled, some placements had a second move under way at the check. That fault is narrower, so `RebalanceCancelsNamesAndRetriesMovesIfAllCopiesStall` keeps the earlier one. |
 | `test_network_outage_moves_no_replica` | Failed once: two servers returned 11.4 s after the others, 30 s after the start of the outage. The cause is unknown; the time fits TCP's backoff. |
+
+## Connections that work in one direction
+
+Twice a mount lost its lease 8 s after a network outage of 15 s had ended. It resumed 25.4 s after the outage's start, the seventh step of TCP's backoff. The link replaces a connection whose probe is unanswered for 3 s, but
+counted every received frame as an answer, so callbacks from the server could keep a connection whose other direction was still waiting. Now only replies count. The cause is inferred from those times; no trace shows the callbacks.
+Data servers use the same link, which may explain their late returns. `test_network_outage_moves_no_replica` then passed three times, too few to remove its expected failure.

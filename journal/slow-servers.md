@@ -71,4 +71,4 @@ The goal of 16.1 s is missed: the undisturbed checkpoint already takes that long
 - Two equally slow racks count as each other's noise. The clients' reports remain for that case.
 - The share of new files lasts for a minute, so a later checkpoint pays for the detection again.
 - `test_network_outage_moves_no_replica` keeps its expected failure. No server counted as slow in four runs, which the test now asserts, but in one a server again returned 12 s after the others.
-- Not run: the 2 TB checkpoint with this rule.
+- The [2 TB checkpoint](time-table.md#2-tb-at-commit-5817017) took 624 s with this rule and the other changes, on other machines. Short checkpoints of 4,000 mounts had 12 verdicts each, and repeated up to 39% of their bytes.

@@ -140,3 +140,96 @@ At commit 052b07a, on 303 other machines of the same kind, one run each. The two
 
 Does the [new rule](slow-servers.md) shorten the tail of the 2 TB checkpoint among machines whose speeds really vary, and does the grid of 128 ranks now leave the
 metadata server idle? Neither shows on one machine.
+
+### 2 TB at commit 5817017
+
+The same job on a third set of machines, one run. The active metadata server's machine had 27% stolen, against 5% in the first run. The readers' p99 was 877 ms.
+
+The stall is 624.2 s, 1.56 times the 400.1 s that the links of 200 data servers need. Verified: True.
+
+| Machines finished, s | Half | 90% | Last | Long tail |
+| --- | --- | --- | --- | --- |
+| Create | 0.1 | 0.1 | 0.1 | 0.0 |
+| Open | 6.8 | 7.5 | 10.4 | 2.9 |
+| Write calls | 548.6 | 551.3 | 554.7 | 3.4 |
+| Data servers received | 536.6 | 537.9 | 617.2 | 79.3 |
+| Sync and close | 622.3 | 623.6 | 623.9 | 0.3 |
+| Header and rename | 624.2 | 624.2 | 624.2 | 0.0 |
+
+| Up to the 90% | on the link | computing | on disk | waiting | Mean use of link, cores, disk | Cores by program | Packets/s | Retransmissions/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Clients | 0% | 8% | 0% | 92% | 0%, 51%, 0% | mount 16%, stolen 12%, tunnel 10%, host agent 8% | 4,392 | 19 |
+| Data servers | 64% | 6% | 0% | 30% | 72%, 51%, 6% | tunnel 17%, data-server 11%, stolen 10%, host agent 9% | 2,331 | 1 |
+| Metadata server | 0% | 19% | 0% | 81% | 0%, 76%, 7% | stolen 27%, metadata-server 21%, tunnel 13%, host agent 11%, etcd 5% | 34,056 | 594 |
+
+The mean rank spent 3.2 s in open, 457.3 s in write, 80.4 s in close.
+
+| Request | Count | Median, ms | Slowest 1%, ms |
+| --- | --- | --- | --- |
+| open call |  | 550.55 | 2,352.51 |
+| write call |  | 0.10 | 181.23 |
+| close call |  | 1.09 | 126,754.89 |
+| data_write, in the server | 13,994,157 | up to 5 | up to 100 |
+| Renew, in the server | 1,139,451 | up to 30 | up to 1000 |
+| GetSpace, in the server | 709,561 | up to 100 | up to 1000 |
+| LayoutGet, in the server | 638,239 | up to 100 | up to 1000 |
+| LeaseStamps, in the server | 264,110 | up to 0.1 | up to 1 |
+| LayoutCommit, in the server | 197,858 | up to 3000 | up to 3000 |
+| data_read, in the server | 140,792 | up to 50 | up to 250 |
+| OpenPath, in the server | 16,002 | up to 100 | up to 3000 |
+| Open, in the server | 4,939 | up to 100 | up to 300 |
+
+| Last machines | Finished, s | Traffic, MiB | CPU-s per GB | Stolen | Mean use of link, cores, disk |
+| --- | --- | --- | --- | --- | --- |
+| median client | 622.3 | 41,188 | 11.3 | 16% | 0%, 55%, 0% |
+| client-47 | 623.9 | 41,240 | 11.6 | 14% | 0%, 54%, 0% |
+| client-87 | 623.9 | 41,366 | 10.6 | 12% | 0%, 49%, 0% |
+| client-39 | 623.9 | 41,432 | 14.9 | 8% | 0%, 60%, 0% |
+| median data server | 536.6 | 25,733 | 9.2 | 5% | 89%, 52%, 6% |
+| data-34 | 554.9 | 23,594 | 9.2 | 34% | 85%, 75%, 11% |
+| data-106 | 557.8 | 22,285 | 15.5 | 17% | 83%, 81%, 11% |
+| data-177 | 617.2 | 22,873 | 10.2 | 44% | 74%, 84%, 12% |
+
+The median link was at least 89% full for 420 s. The servers received 1.13 times the checkpoint, for 39 verdicts of slowness and four servers that counted as down, with no fault injected.
+For the last 60 s all clients waited for `data-177` alone, which had 44% stolen. Why the rule did not relieve it in time was not examined.
+
+### Smaller checkpoints at commit 5817017
+
+| Mounts × ranks, pattern, size | Stall | Opened | Data servers received | Closed | Verdicts | Median server's traffic, of 655 MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4,000 × 1, segmented, 64 GiB, no readers | 19.5 | 5.6 / 5.9 / 7.6 | 15.6 / 16.2 / 19.0 | 17.9 / 18.8 / 19.1 | 1 | 689 |
+| With readers | 28.1 | 3.4 / 3.6 / 5.7 | 19.6 / 20.5 / 22.8 | 21.7 / 22.5 / 27.9 | 12 | **822** |
+| Strided, 64 GiB | 36.9 | 14.6 / 15.2 / 15.7 | 26.4 / 28.3 / 31.1 | 28.9 / 29.9 / 36.7 | 12 | **913** |
+| 100 × 128, segmented, 64 GiB | 23.6 | 3.3 / 5.3 / 7.8 | 19.0 / 19.9 / 21.3 | 18.1 / 19.1 / 23.4 | 0 | 654 |
+| Grid, 32 GiB | 41.0 | 1.0 / 1.4 / 3.9 | 25.8 / 27.4 / 39.2 | 23.4 / 29.5 / 40.4 | 2 | 336 of 328 |
+| The same with interception | 44.1 | 3.8 / 4.3 / 5.0 | 35.3 / 35.7 / 43.3 | 34.0 / 38.6 / 43.9 | 0 | 333 of 328 |
+
+**All of these are slower than at 052b07a,** except that the interception now finishes. The metadata machine had 12 to 50% stolen, which explains an unknown part.
+
+## What stands in the way
+
+| Obstacle | Measurement | Left to try |
+| --- | --- | --- |
+| The rule for slow servers probably lengthens short checkpoints of 4,000 mounts. Each verdict starts an epoch, which repeats all WRITEs in flight, although the servers' delays overlap. | 12 verdicts in 20 s, 25 to 39% more traffic, and 90,000 LayoutGet requests in place of 6,000 | One epoch for all suspects, and new accounts after it; an epoch that fences only the moved stripes |
+| One slow server at the end | 79 s between 90% of the servers and the last | Redirect new writes without a copy; with shards, commit without the slowest one |
+| Grids of 128 ranks wait, and interception does not help | Clients and data servers wait for 94 to 97% of the time, with links 18 to 24% full. The metadata server uses 0.6 to 0.8 cores. | Count the write calls that have no stamp lease, which is the likely cause. Tests with one mount cannot show it. |
+| Opens depend on the metadata machine | 1 to 15 s, with idle links at first | Fewer packets per open |
+| Slow client machines | The last one finishes up to 12 s after the others | Less CPU time per byte; their work cannot move |
+| Readers | A p99 of 0.4 to 1 s | Measure them on a machine of their own |
+
+Old and new code never alternated on one set of machines, and no case ran three times, so the comparisons between commits are weak.
+
+## On one machine
+
+Commits 6dcdf17 and 5817017 alternated three times on an idle virtual machine with 32 cores, with the servers on tmpfs. The host disturbed the third pair, most of all the new commit. Every run verified.
+
+| Workload | 6dcdf17 | 5817017 |
+| --- | --- | --- |
+| 128 ranks on one mount, 8 servers, MiB/s: segmented | 2,750, 2,761, 2,329 | 2,955, 3,175, 2,444 |
+| Strided | 789, 799, 521 | 1,513, 1,575, 1,245; with interception 2,238, 2,385, 1,769 |
+| Grid | 252, 239, 175 | 986, 1,075, 889; with interception 1,703, 1,767, 1,424 |
+| 4,000 library clients, 200 servers, stall in s: segmented, 8 GiB | 2.93, 2.95, 2.89 | 2.66, 2.33, 4.28 |
+| Strided, 4 GiB | 3.56, 3.40, 3.29 | 2.93, 2.84, 4.43 |
+| 16 ranks on 4 mounts behind 200 us, grid, MiB/s: write | 502, 492, 413 | 551, 610, 505 |
+| Its read, **slower for an unknown reason** | 1,308, 1,367, 1,090 | 1,064, 1,144, 940 |
+| Reading the segments of 128 ranks | 3,809, 3,956, 3,301 | 3,410, 3,779, 2,994 |
