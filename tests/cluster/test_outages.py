@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import re
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -63,6 +64,15 @@ def count_copies(cluster: RateLimitedCluster) -> float:
     return sum(cluster.get_received_bytes().values()) / CHECKPOINT_SIZE
 
 
+def check_epochs(cluster: RateLimitedCluster, epochs: list[int], expected_epoch: int,
+                 failed_nodes: list[str]) -> None:
+    """A busy machine can starve any other server, whose relief takes an epoch of its own."""
+    slow_nodes = re.findall(r"data server (\S+) is slower than", cluster.read_log("mds0"))
+    relief_count = sum(node not in failed_nodes for node in slow_nodes)
+    assert len(epochs) == 2
+    assert all(expected_epoch <= epoch <= expected_epoch + relief_count for epoch in epochs), epochs
+
+
 def test_network_outage_moves_no_replica(racked_cluster: RateLimitedCluster) -> None:
     """The outage outlasts the failure timeout of congestion, so all servers count as down."""
     epochs = run_checkpoint(racked_cluster,
@@ -78,7 +88,7 @@ def test_restart_moves_no_replica(racked_cluster: RateLimitedCluster, prefix: st
     nodes = racked_cluster.list_nodes(prefix)
     epochs = run_checkpoint(racked_cluster,
                             lambda: checkpoint_faults.restart_nodes(racked_cluster, nodes, 8))
-    assert epochs == [1, 1]
+    check_epochs(racked_cluster, epochs, 1, [])
 
 
 @pytest.mark.parametrize("machine_count", [1, len(MACHINES)])
@@ -86,13 +96,13 @@ def test_files_leave_an_unreachable_rack_in_one_epoch(racked_cluster: RateLimite
                                                       machine_count: int) -> None:
     epochs = run_checkpoint(racked_cluster, lambda: checkpoint_faults.drop_packets(
         racked_cluster, racked_cluster.list_rack(0), MACHINES[:machine_count]))
-    assert epochs == [2, 2]
+    check_epochs(racked_cluster, epochs, 2, racked_cluster.list_rack(0))
 
 
 def test_files_leave_a_rack_without_power_in_one_epoch(racked_cluster: RateLimitedCluster) -> None:
     epochs = run_checkpoint(racked_cluster, lambda: checkpoint_faults.cut_power(
         racked_cluster, racked_cluster.list_rack(0)))
-    assert epochs == [2, 2]
+    check_epochs(racked_cluster, epochs, 2, racked_cluster.list_rack(0))
 
 
 def test_files_leave_a_slow_rack(racked_cluster: RateLimitedCluster) -> None:

@@ -28,6 +28,10 @@ constexpr double kKeptShare = 0.8;
 constexpr size_t kMinNoiseRank = 3;
 constexpr size_t kServersPerNoiseRank = 16;
 constexpr double kNoiseFactor = 2;
+// A server that has finished no transfer for this long may be unreachable, and its failure domain
+// with it. The clients' reports, which tell the two apart, get kReportDelaySeconds to arrive.
+constexpr double kMinSilenceSeconds = 1;
+constexpr double kReportDelaySeconds = 5;
 // A longer interval between two heartbeats is a failure, or a stall of this process.
 constexpr double kMaxSampleSeconds = 3;
 // After an outage, connections recover at different times, for up to its length and this limit.
@@ -145,6 +149,10 @@ void SlowServerDetector::relieve_servers(std::vector<Suspect> suspects, double r
         });
     const size_t group_size = 2 * members.size() > up_count ? members.size() : 1;
     for (size_t index = 0; index < members.size(); index += group_size) {
+      Episode& episode = members[index].episode;
+      if (group_size < up_count && group_size == 1 && episode.gap_seconds >= kMinSilenceSeconds) {
+        episode.error_seconds += kReportDelaySeconds;
+      }
       judge_group(members.subspan(index, group_size), reference_rate, moved_stripes);
     }
   }
@@ -198,7 +206,7 @@ void SlowServerDetector::judge_group(std::span<Suspect> group, double reference_
     Suspect suspect{
         .server = &server,
         .lag = measure_server_lag(term_, server.id, servers_.count_servers(Health::kUp))};
-    if (suspect.lag.lag_bytes > 0)
+    if (suspect.lag.lag_bytes > 0 || relative_rate < kMinRelativeRate)
       relieve_server(suspect, relative_rate, reference_rate, moved_stripes);
   }
 }

@@ -158,6 +158,48 @@ TEST_F(LongTailTest, ServerThatPausesRepeatedlyLosesReplicas) {
   expect_replica_counts(0, 0, 4);
 }
 
+// The writers block at their first servers of the rack, so only those have a queue. The reports of
+// the writers are delayed.
+class UnreachableRackTailTest : public CheckpointFixture, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr size_t kServerCount = 16;
+  static constexpr size_t kRackCount = 4;
+
+  UnreachableRackTailTest()
+      : CheckpointFixture({.server_count = kServerCount,
+                           .writer_count = 2,
+                           .disk_bytes_per_second = kGiB,
+                           .file_size = 128 * kMiB,
+                           .failure_domain_count = kRackCount,
+                           .stripe_unit = kMiB}) {}
+};
+
+TEST_P(UnreachableRackTailTest, SilentServerAwaitsTheReportOfItsRack) {
+  SimulatedNetwork& network = cluster.get_network();
+  network.set_options({.queues_only_payloads = true});
+  const auto& servers = cluster.get_data_machines();
+  for (const auto& server : servers) network.set_link_rate(server->get_node(), 4 * kMiB);
+  simulator.schedule_event(GetParam() * 1ms, [&] {
+    for (const auto& client : cluster.get_client_machines()) {
+      for (size_t index = 0; index < kServerCount; index += kRackCount) {
+        network.set_blocked(client->get_node(), servers[index]->get_node(), true);
+        network.set_blocked(servers[index]->get_node(), client->get_node(), true);
+      }
+    }
+  });
+  network.set_frame_filter([](const FrameEvent& event) {
+    return event.frame.method == pb::LayoutError::ID ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  simulator.schedule_event(GetParam() * 1ms + 5s, [&] {
+    network.set_frame_filter(nullptr);
+    network.release_held_frames();
+  });
+  run_checkpoint();
+  EXPECT_EQ(get_epoch(), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(FaultTimes, UnreachableRackTailTest, testing::Values(1000, 2100, 2200));
+
 class FullSizeTailTest : public LongTailTest {
  protected:
   FullSizeTailTest() : LongTailTest(200, 4s) {}
