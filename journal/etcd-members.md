@@ -57,6 +57,14 @@ The cost is availability. With one machine dead, a restart of a second member no
 test had restarted a member in just that state while it prepared its copy, and now does so before the other member stops.
 That made its lagging member wait too, which is a weaker test, so `tests/cluster` has the case with a running one.
 
+## `etcd init` on a waiting member without a log
+
+One run in CI found a quorum of an emptied member and a "lagging" one. The logs showed that the second had no log at all: it had started
+4 s after the others and was killed before etcd had created its files. The test then ran `leasefs etcd init` on both waiting members, as the
+manual says for a lost machine. On an empty directory that command meant "create a new cluster", so the two did, and the intact third
+would have been set aside as foreign. The meaning of the command depended on a state that the operator does not see.
+Now a running member decides it: on a waiting member the command only waives the absent ones, and is refused without a current log.
+
 ## Ports of local clusters
 
 Probing for free ports races with other clusters, and the ports of a stopped cluster look free. A

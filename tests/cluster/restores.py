@@ -52,12 +52,20 @@ def restore_backup(cluster: Cluster, backup_path: Path, *arguments: object) -> N
 
 def finish_restore(cluster: Cluster, *abandoned_nodes: str) -> Json:
     """Returns the summary, once every data server that runs is up."""
+    def list_up_nodes(status: Json) -> set[str]:
+        return {server["name"] for server in status["data_servers"] if server["state"] != "down"}
+
+    def list_running_nodes() -> set[str]:
+        return set(filter(cluster.get_pid, cluster.list_nodes("ds")))
+
+    cluster.wait_for_status(
+        lambda status: list_running_nodes() - set(abandoned_nodes) <= list_up_nodes(status),
+        "the data servers have connected")
     arguments = [f"--abandon={node}" for node in abandoned_nodes]
     result = run_metadata_command(cluster, "finish-restore", "--json", *arguments)
-    nodes = set(filter(cluster.get_pid, cluster.list_nodes("ds")))
+    nodes = list_running_nodes()
     cluster.wait_for_status(
-        lambda status: not status["is_restoring"] and nodes <= {
-            server["name"] for server in status["data_servers"] if server["state"] != "down"},
+        lambda status: not status["is_restoring"] and nodes <= list_up_nodes(status),
         "the data servers are up after the restore")
     return parse_json_output(result.stdout)
 

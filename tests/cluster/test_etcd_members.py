@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from cluster.restores import finish_restore
 from cluster.workloads import ExpectedFiles
 from support.cluster import Cluster
 from support.processes import WaitTimeoutError, wait_until
@@ -20,6 +21,13 @@ QUORUM_OBSERVATION_SECONDS = 8
 MARKER = "name-in-a-journal-entry"
 
 pytestmark = pytest.mark.etcd_disk
+
+
+@pytest.fixture
+def cluster(cluster: Cluster) -> Cluster:
+    """A new cluster serves as soon as two members vote; the third may have no log yet."""
+    cluster.wait_until_etcd_is_healthy()
+    return cluster
 
 
 def initialize_member(cluster: Cluster, node: str) -> subprocess.CompletedProcess[str]:
@@ -84,6 +92,17 @@ def test_initialized_empty_member_forms_no_quorum_with_a_lagging_one(cluster, st
         initialize_member(cluster, node)
     assert_no_quorum(cluster)
     verify_with_all_nodes(cluster, files)
+
+
+def test_initialization_of_waiting_empty_members_creates_no_cluster(cluster):
+    write_files_without_etcd2(cluster)
+    for node in ("etcd1", "etcd2"):
+        cluster.wipe_disk(node)
+    initialize_member(cluster, "etcd1")
+    cluster.start_nodes(["etcd1", "etcd2"])
+    result = initialize_member(cluster, "etcd2")
+    assert_no_quorum(cluster)
+    assert "is empty and may lack entries" in result.stderr
 
 
 def test_initialization_of_a_waiting_copy_is_refused(cluster):
@@ -183,7 +202,7 @@ def test_member_from_before_a_restore_rejoins_and_keeps_its_data(cluster, work_d
     cluster.start_nodes(["etcd0", "etcd1"])
     cluster.run_command("metadata", "restore", *arguments)
     cluster.start_nodes([*cluster.list_nodes("mds"), *cluster.list_nodes("ds")])
-    cluster.run_command("metadata", "finish-restore", *arguments[:2])
+    finish_restore(cluster)
     files.write_range("/after_restore", 0, 100)
 
     if arrival != "beside_quorum":

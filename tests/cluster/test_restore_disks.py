@@ -21,8 +21,13 @@ OPTIONS = {"metadata_servers": 1, "repair_delay": "1s"}
 
 
 def expect_refused_finish(cluster: Cluster, *causes: str) -> None:
-    result = run_metadata_command(cluster, "finish-restore", check=False)
-    assert result.returncode != 0 and all(cause in result.stderr for cause in causes), result
+    def is_refused_for_causes() -> bool:
+        result = run_metadata_command(cluster, "finish-restore", check=False)
+        assert result.returncode != 0, result
+        return all(cause in result.stderr for cause in causes)
+
+    # A server that is still opening its disks is refused as not connected.
+    wait_until(is_refused_for_causes, f"the refusal names {causes}")
     assert cluster.get_status()["is_restoring"]
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from cluster.restores import run_metadata_command
+from cluster.restores import finish_restore
 from cluster.workloads import ExpectedFiles
 from support.processes import pause_process, wait_until
 
@@ -26,7 +26,7 @@ def test_paused_server_does_not_continue_its_old_state(start_cluster, work_direc
         old_index = get_journal_index()
         cluster.run_command("metadata", "restore", "--force", *options, work_directory / "backup")
         cluster.start_nodes([other_server, *cluster.list_nodes("ds")])
-        run_metadata_command(cluster, "finish-restore")
+        finish_restore(cluster)
         client_config = cluster.write_client_config(
             metadata_servers=[cluster.read_node_config(other_server)["listen_address"]])
         cluster.run_command("put", "--config", client_config, __file__, "/saved")

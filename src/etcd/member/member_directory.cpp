@@ -73,12 +73,15 @@ bool is_directory_current(const fs::path& directory) {
 
 Status initialize_directory(const fs::path& directory) {
   ASSIGN_OR_RETURN(const LogSummary log, read_log_summary(directory));
-  if (!log.is_empty() && !is_directory_current(directory) &&
+  if (has_exemption(directory, log)) return {};
+  if ((log.is_empty() || !is_directory_current(directory)) &&
       has_error(lock_directory(directory), ErrorCode::kWouldBlock)) {
     return make_error(ErrorCode::kNotPermitted,
-                      "{} is a copy and may lack entries, so its member needs a quorum of the "
-                      "others; if the directories of all members were copied, stop this one first",
-                      directory.string());
+                      "{} is {} and may lack entries, so its member needs a quorum of the others; "
+                      "{}, stop this one first",
+                      directory.string(), log.is_empty() ? "empty" : "a copy",
+                      log.is_empty() ? "to create a new, empty cluster"
+                                     : "if the directories of all members were copied");
   }
   RETURN_IF_ERROR(mark_directory_current(directory));
   return system::replace_file(get_exemption_path(directory), format_position(log.position));

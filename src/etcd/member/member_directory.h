@@ -18,8 +18,8 @@ Status mark_directory_current(const std::filesystem::path& directory);
 bool is_directory_current(const std::filesystem::path& directory);
 
 // Marks `directory` and exempts it. An empty one may then create a cluster with a majority of its
-// like. Otherwise the member that is waiting on it starts without the others. Refuses a copy on
-// which a member is waiting.
+// like. Otherwise the member that is waiting on it starts without the others. While a member
+// runs on it, an empty or copied directory is refused: the operator then means the second use.
 Status initialize_directory(const std::filesystem::path& directory);
 bool has_exemption(const std::filesystem::path& directory, const LogSummary& log);
 void remove_exemption(const std::filesystem::path& directory);

@@ -165,7 +165,7 @@ Result<StartOrder::Step> StartOrder::choose_step(const PollResult& poll) {
   if (!own_state.has_position()) {
     return make_error(ErrorCode::kNotReady,
                       "its directory is empty, damaged or a copy, and the others have no quorum; "
-                      "start them (only a new cluster needs `leasefs etcd init`)");
+                      "start them (for a new cluster, stop it and run `leasefs etcd init`)");
   }
   const bool has_other_cluster = std::ranges::any_of(states_, [&](const auto& entry) {
     return are_different_clusters(entry.second.cluster_id(), own_state.cluster_id());
