@@ -22,6 +22,7 @@ constexpr Duration kDownPeerOpenTimeout = 500ms;
 // An incomplete peer may have been retired for its slowness, so a complete one gets this long to
 // answer too.
 constexpr Duration kCompletePeerTimeout = 500ms;
+constexpr Duration kEpochCheckInterval = 250ms;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 2s;
 
@@ -57,7 +58,17 @@ struct Copier::Round {
     return result.has_enough_sources && !target.replica.is_behind() &&
            target.store.get_corrupt_chunk_count() == 0 && !target.replica.has_unconfirmed_batches();
   }
-  // `remaining_count` includes the peers that have yet to answer.
+  // Fails if the assignment gets a new epoch first, in which the peers may answer differently.
+  Task<Status> wait_for_replies(size_t reply_count) {
+    while (opened_sources.size() < reply_count) {
+      if (target.replica.get_assignment().epoch > job.epoch) {
+        co_return make_error(ErrorCode::kNotReady, "epoch {} has ended", job.epoch);
+      }
+      co_await source_opened.wait(kEpochCheckInterval);
+    }
+    co_return Status();
+  }
+  // Needs a reply. `remaining_count` includes the peers that have yet to answer.
   Task<Source> take_source(size_t remaining_count) {
     const auto is_complete = [](const Source& source) {
       return source.reply && source.reply->session_id() != 0 && !source.reply->is_incomplete();
@@ -65,7 +76,6 @@ struct Copier::Round {
     const auto has_work = [](const Source& source) {
       return source.reply && source.reply->session_id() != 0;
     };
-    while (opened_sources.empty()) co_await source_opened.wait();
     while (opened_sources.size() < remaining_count && has_work(opened_sources.front()) &&
            std::ranges::none_of(opened_sources, is_complete)) {
       const Duration timeout = complete_peer_deadline - target.server.runtime.get_time();
@@ -234,6 +244,7 @@ Task<Status> Copier::copy_from_mirrors(Round& round, size_t peer_count) {
   Status status;
   size_t exhausted_peer_count = 0;
   for (size_t i = 0; i < peer_count && !round.is_done(); ++i) {
+    CO_RETURN_IF_ERROR(co_await round.wait_for_replies(1));
     Source source = co_await round.take_source(peer_count - i);
     const std::string name = source.server_name;
     if (const Status outcome = co_await copy_from_peer(round, std::move(source)); !outcome) {
@@ -249,7 +260,7 @@ Task<Status> Copier::copy_from_mirrors(Round& round, size_t peer_count) {
 // A row needs several peers, so this waits for all replies. The call to a peer that hangs ends when
 // the metadata server deems it down.
 Task<Status> Copier::copy_from_shards(Round& round, size_t peer_count) {
-  while (round.opened_sources.size() < peer_count) co_await round.source_opened.wait();
+  CO_RETURN_IF_ERROR(co_await round.wait_for_replies(peer_count));
   Status peer_status;
   std::vector<Source> peers;
   ShardSources sources;

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kSessionTimeout = 1min;
 constexpr Duration kSessionPollInterval = 500ms;
 constexpr Duration kSourceVersionTimeout = 200ms;
+constexpr Duration kEpochPollInterval = 5ms;
 // A server whose disk has stalled for this long leaves the copy to another source.
 constexpr Duration kMaxDiskStall = 1s;
 constexpr size_t kMaxSessionCount = 512;
@@ -78,6 +79,13 @@ CopySource::Outcome<pb::OpenCopy> CopySource::handle_open_copy(rpc::Call<pb::Ope
   const RoutedReplica source = router_.find_replica(get_source_key(request));
   const ReplicaPointer& replica = source.replica;
   if (!replica) co_return reply;
+  // The target may have heard of the epoch first. After an incomplete reply it would wait for its
+  // other peers, which may be unreachable.
+  const LocalTime deadline = server_.runtime.get_time() + kSourceVersionTimeout;
+  while (replica->get_assignment().epoch < request.epoch() &&
+         server_.runtime.get_time() < deadline) {
+    co_await sleep_for(server_.runtime, kEpochPollInterval);
+  }
   CO_ASSIGN_OR_RETURN(
       const StorePointer store,
       co_await replica->wait_for_version(request.desired_version(), kSourceVersionTimeout));

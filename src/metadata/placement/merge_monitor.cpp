@@ -10,7 +10,7 @@ namespace {
 
 // Below the timeout of CopyStallDetector, which would retire the targets of the merge.
 constexpr Duration kMergeStallTimeout = 5s;
-// Doubles with each rollback of a file's merges.
+// Doubles with each rollback of a file's merges from one source.
 constexpr Duration kMinMergeRetryDelay = 20s;
 constexpr Duration kMaxMergeRetryDelay = 1min;
 
@@ -29,8 +29,8 @@ MergeMonitor::MergeMonitor(Term& term, const DataServers& servers, ReplicaTracke
   }
 }
 
-bool MergeMonitor::is_merge_postponed(FileId file_id) const {
-  const Backoff* backoff = find_value(backoffs_, file_id);
+bool MergeMonitor::is_merge_postponed(FileId file_id, ServerId source_id) const {
+  const Backoff* backoff = find_value(backoffs_, std::pair(file_id, source_id));
   return backoff != nullptr && term_.runtime.get_time() < backoff->end_time;
 }
 
@@ -61,7 +61,7 @@ void MergeMonitor::start_merges(const File& file, const Placement& placement) {
 
 void MergeMonitor::roll_back_stalled_merges(RollbackCallback on_rollback) {
   std::erase_if(backoffs_, [this](const auto& entry) {
-    return !term_.state.written_file_ids.contains(entry.first);
+    return !term_.state.written_file_ids.contains(entry.first.first);
   });
   stored::Record record;
   absl::btree_set<FileId> rolled_back_ids;
@@ -90,12 +90,12 @@ void MergeMonitor::roll_back_stalled_merges(RollbackCallback on_rollback) {
         if (is_interrupted(merge, id)) rollback.interrupted_ids.push_back(id);
       } else if (state == pb::REPLICA_IN_SYNC) {
         add_state_change(record, file_id, index, id, pb::REPLICA_SYNCING);
+        postpone_merges(file_id, id);
       }
     }
     on_rollback(rollback);
     rolled_back_ids.insert(file_id);
     merge.next_check_time = now + kMergeStallTimeout;
-    postpone_merges(file_id);
   }
   // The new epoch identifies the reports from before the rollback.
   for (const FileId file_id : rolled_back_ids) {
@@ -174,12 +174,13 @@ bool MergeMonitor::has_stalled(const Merge& merge, std::span<const ServerId> tar
   });
 }
 
-void MergeMonitor::postpone_merges(FileId file_id) {
-  if (is_merge_postponed(file_id)) return;
-  Backoff& backoff = backoffs_[file_id];
+void MergeMonitor::postpone_merges(FileId file_id, ServerId source_id) {
+  if (is_merge_postponed(file_id, source_id)) return;
+  Backoff& backoff = backoffs_[{file_id, source_id}];
   backoff.delay = std::clamp(2 * backoff.delay, kMinMergeRetryDelay, kMaxMergeRetryDelay);
   backoff.end_time = term_.runtime.get_time() + backoff.delay;
-  spdlog::warn("the mirrors of file {} cannot copy from a replica that has returned", file_id);
+  spdlog::warn("the mirrors of file {} cannot copy from {}, which has returned", file_id,
+               term_.state.get_server(source_id).name());
 }
 
 }  // namespace leasefs::metadata

@@ -20,7 +20,8 @@ class MergeMonitor {
   using RollbackCallback = absl::FunctionRef<void(const Rollback&)>;
 
   MergeMonitor(Term& term, const DataServers& servers, ReplicaTracker& tracker);
-  [[nodiscard]] bool is_merge_postponed(FileId file_id) const;
+  // True after a merge of the file from `source_id` has stalled. Other sources need not wait.
+  [[nodiscard]] bool is_merge_postponed(FileId file_id, ServerId source_id) const;
   // Journals `placement` and the merges that it starts in one record.
   void start_merges(const File& file, const Placement& placement);
   void roll_back_stalled_merges(RollbackCallback on_rollback);
@@ -52,13 +53,13 @@ class MergeMonitor {
   [[nodiscard]] std::vector<ServerId> select_rollback_targets(const File& file, uint32_t index,
                                                               const Merge& merge) const;
   [[nodiscard]] bool has_stalled(const Merge& merge, std::span<const ServerId> target_ids) const;
-  void postpone_merges(FileId file_id);
+  void postpone_merges(FileId file_id, ServerId source_id);
 
   Term& term_;
   const DataServers& servers_;
   ReplicaTracker& tracker_;
   std::map<std::pair<FileId, uint32_t>, Merge> merges_;
-  std::map<FileId, Backoff> backoffs_;
+  std::map<std::pair<FileId, ServerId>, Backoff> backoffs_;
 };
 
 }  // namespace leasefs::metadata

@@ -297,7 +297,8 @@ void ReplicaTracker::resync_shards(const File& file) {
   }
 }
 
-std::optional<Placement> ReplicaTracker::plan_merges(const File& file) {
+std::optional<Placement> ReplicaTracker::plan_merges(const File& file,
+                                                     const MergeMonitor& merge_monitor) {
   auto* recoveries = find_value(recoveries_, file.id);
   if (recoveries == nullptr) return std::nullopt;
   std::optional<Placement> placement;
@@ -313,6 +314,7 @@ std::optional<Placement> ReplicaTracker::plan_merges(const File& file) {
       if (!recovery.unmerged_server_ids.contains(id)) continue;
       const RegisteredServer& server = servers_.get_server(id);
       if (state == pb::REPLICA_SYNCING && server.is_up() &&
+          !merge_monitor.is_merge_postponed(file.id, id) &&
           get_progress(file.id, index, id).complete_epoch >= stripe.changed_epoch) {
         source_id = id;
       } else if (state == pb::REPLICA_RETIRED && server.is_up() && server.has_empty_disk &&
@@ -423,14 +425,11 @@ Task<> ReplicaTracker::trim_records() {
     });
     // A new epoch restarts every copy of the file, so its stripes are merged together.
     for (const auto& [file_id, stripes] : recoveries_) {
-      if (completing_file_ids_.contains(file_id) || merge_monitor.is_merge_postponed(file_id) ||
-          servers_.is_in_outage()) {
-        continue;
-      }
+      if (completing_file_ids_.contains(file_id) || servers_.is_in_outage()) continue;
       const File& file = term_.state.files.at(file_id);
       if (file.placement.scheme.is_erasure_coded()) {
         resync_shards(file);
-      } else if (const auto placement = plan_merges(file)) {
+      } else if (const auto placement = plan_merges(file, merge_monitor)) {
         merge_monitor.start_merges(file, *placement);
       }
     }

@@ -7,6 +7,8 @@
 
 namespace leasefs::metadata {
 
+class MergeMonitor;
+
 struct ReplicaProgress {
   // What the update stream has sent.
   uint64_t stream_id = 0;
@@ -74,7 +76,7 @@ class ReplicaTracker {
   void record_sync(const File& file, uint32_t stripe, ServerId server_id);
   // Marks a complete unmerged replica of each stripe as in sync, and makes the others copy from it.
   // Returns the placement to journal, if it changes.
-  std::optional<Placement> plan_merges(const File& file);
+  std::optional<Placement> plan_merges(const File& file, const MergeMonitor& merge_monitor);
   // In place of a merge: once the unmerged shards of a stripe are up, all others sync again.
   void resync_shards(const File& file);
   // Journals unmerged replicas that are in sync as syncing, which identifies them in a later term.

@@ -82,5 +82,44 @@ TEST_F(MirrorRestartScenario, DisksCanBeReplacedInTurnBeforeTheFirstCommit) {
   }
 }
 
+class StalledMergeScenario : public MirrorRestartScenario {
+ protected:
+  // The second mirror returns with a closed port, so the merge from it stalls.
+  void start_stalled_merge() {
+    for (DataMachine* mirror : mirrors) mirror->crash_process();
+    mirrors[0]->start_process();
+    simulator.run_for(3s);
+    cluster.get_network().set_frame_filter([this](const FrameEvent& event) {
+      const bool is_dropped = event.frame.kind == rpc::FrameKind::kRequest &&
+                              &event.destination == &mirrors[1]->get_node() &&
+                              !event.source.get_name().starts_with("mds");
+      return is_dropped ? FrameAction::kDrop : FrameAction::kDeliver;
+    });
+    mirrors[1]->start_process();
+    simulator.run_for(2s);
+  }
+
+  // The next term takes both targets of the merge for unmerged.
+  void restart_targets_and_fail_over() {
+    for (const auto& server : cluster.get_data_machines()) {
+      if (server.get() == mirrors[1]) continue;
+      server->crash_process();
+      server->start_process();
+    }
+    simulator.run_for(200ms);
+    cluster.find_active_server()->crash_process();
+  }
+};
+
+// Otherwise the unreachable source could take every turn, and the commit would never finish.
+TEST_F(StalledMergeScenario, UnreachableSourceDoesNotPostponeTheMergesFromOthers) {
+  constexpr Duration kMinMergeRetryDelay = 20s;
+  start_stalled_merge();
+  restart_targets_and_fail_over();
+  const SimulatedTime start_time = simulator.get_time();
+  EXPECT_THAT(simulator.run_task(file->sync()), is_ok());
+  EXPECT_LT(simulator.get_time() - start_time, kMinMergeRetryDelay);
+}
+
 }  // namespace
 }  // namespace leasefs::simulation
