@@ -50,6 +50,11 @@ bool is_next_lookup(const PrefetchedPath& path, FileId directory_id, std::string
 
 }  // namespace
 
+bool PrefetchedPath::is_at_inner_directory(FileId directory_id) const {
+  return is_whole_path && lookup_count < names.size() &&
+         is_step(*this, lookup_count, directory_id) && !is_step(*this, 0, directory_id);
+}
+
 void PathPrefetcher::keep_path(const Request& request) {
   if (request.get_prefetched_path()) store_path(request, request.get_prefetched_path());
 }
@@ -164,8 +169,12 @@ std::shared_ptr<PrefetchedPath> PathPrefetcher::fetch_path(const Request& reques
     reply = request.call(std::move(message));
   }
   if (!reply || reply->steps().empty()) return nullptr;
-  return std::make_shared<PrefetchedPath>(PrefetchedPath{
-      std::move(call), std::move(names), std::move(*reply), change_count, fetch_time});
+  return std::make_shared<PrefetchedPath>(PrefetchedPath{.call = std::move(call),
+                                                         .names = std::move(names),
+                                                         .reply = std::move(*reply),
+                                                         .change_count = change_count,
+                                                         .fetch_time = fetch_time,
+                                                         .is_whole_path = is_whole_path});
 }
 
 void PathPrefetcher::store_path(const Request& request, std::shared_ptr<PrefetchedPath> path) {

@@ -19,13 +19,18 @@ namespace leasefs::fuse {
 class Request;
 
 struct PrefetchedPath {
+  // True if the kernel has just looked up `directory_id` and must still search it. The call cannot
+  // have ended there, and a repetition would start at another directory.
+  [[nodiscard]] bool is_at_inner_directory(FileId directory_id) const;
+
   PathCall call;
   std::vector<std::string> names;
-  pb::StatPath::Reply reply;  // names[i] leads from step `i` to step `i + 1`.
-  uint64_t change_count = 0;  // Of this mount's entries, before the request.
-  LocalTime fetch_time;       // Before the request.
-  LocalTime step_time;        // Of the last request that it has answered.
-  size_t lookup_count = 0;    // The names that the kernel has looked up.
+  pb::StatPath::Reply reply;   // names[i] leads from step `i` to step `i + 1`.
+  uint64_t change_count = 0;   // Of this mount's entries, before the request.
+  LocalTime fetch_time;        // Before the request.
+  LocalTime step_time;         // Of the last request that it has answered.
+  size_t lookup_count = 0;     // The names that the kernel has looked up.
+  bool is_whole_path = false;  // Step 0 is where the call's path starts.
   bool has_repeated_parent = false;
   bool is_at_last_name = false;  // The current request is the LOOKUP of the last of `names`.
 };

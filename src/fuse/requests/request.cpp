@@ -66,7 +66,8 @@ const pb::Attributes* Request::find_preceding_lookup(FileId file_id) const {
   const auto& [attributes, fetch_time, call, reply_time] = *preceding_lookup_;
   // A repetition of the call can start with a GETATTR of the directory at which it has ended.
   constexpr Duration kMaxDirectoryDelay = 2ms;
-  if (!S_ISREG(attributes.mode()) &&
+  const bool is_inner = prefetched_path_ && prefetched_path_->is_at_inner_directory(file_id);
+  if (!S_ISREG(attributes.mode()) && !is_inner &&
       std::chrono::steady_clock::now() - reply_time >= kMaxDirectoryDelay) {
     return nullptr;
   }
