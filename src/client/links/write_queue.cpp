@@ -60,7 +60,9 @@ struct WriteQueue::PendingWrite {
 };
 
 Task<Result<uint64_t>> WriteQueue::write_part(WritePart part) {
-  const uint64_t cost = get_write_cost(get_total_size(*part.payload));
+  // The descriptors of a WRITE must fit rpc::kMaxBodySize, however well its payloads compress.
+  const uint64_t cost =
+      get_write_cost(std::max<uint64_t>(get_total_size(*part.payload), part.batch->ByteSizeLong()));
   const std::shared_ptr<PendingWrite> write = select_write(cost);
   const size_t slot_index = write->slots.size();
   write->slots.push_back({&part, Promise<Result<uint64_t>>(runtime_)});

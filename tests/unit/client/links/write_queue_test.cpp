@@ -41,6 +41,7 @@ class WriteQueueTest : public testing::Test {
   std::vector<uint64_t> requested_bytes_;
   uint64_t unreserved_bytes_ = 0;
   bool is_bulk_ = false;
+  pb::Batch batch_;
   std::vector<int> part_counts_;
   std::vector<ErrorOrIncarnation> outcomes_;
 
@@ -78,7 +79,6 @@ class WriteQueueTest : public testing::Test {
   }
 
   const std::string ticket_ = "ticket";
-  const pb::Batch batch_;
   const BufferList payload_{Buffer::allocate(kQueuedBatchBytes)};
   WriteQueue queue_{node_,
                     throttle_,
@@ -94,6 +94,13 @@ TEST_F(WriteQueueTest, PartsThatAreQueuedDuringTheWaitForAGrantShareItsWrite) {
   send_parts(5);
   EXPECT_THAT(requested_bytes_, ElementsAre(kQueuedBatchBytes));
   EXPECT_THAT(part_counts_, ElementsAre(5));
+}
+
+TEST_F(WriteQueueTest, DescriptorThatExceedsItsPayloadCountsInstead) {
+  batch_.mutable_lengths()->Resize(kLargeWriteCost, 1);
+  send_parts(2);
+  EXPECT_THAT(requested_bytes_, testing::Each(batch_.ByteSizeLong()));
+  EXPECT_THAT(part_counts_, ElementsAre(1, 1));
 }
 
 TEST_F(WriteQueueTest, MuchLargerBacklogNeedsItsOwnGrant) {
