@@ -242,11 +242,14 @@ void MetadataLink::watch_channel() {
   }
   const Duration scaled_delay =
       std::min(client_count_ * kIdleProbeDelayPerClient, kMaxIdleProbeDelay);
-  const Duration probe_delay =
-      channel_->get_pending_call_count() > 0
-          ? std::max(kBusyProbeDelay,
-                     std::min(kRoundTripsPerBusyProbe * last_transit_time_, scaled_delay))
-          : std::max(kMinIdleProbeDelay, scaled_delay);
+  Duration probe_delay = std::max(kMinIdleProbeDelay, scaled_delay);
+  if (channel_->get_pending_call_count() > 0) {
+    // A call that has outlasted a probe is queued on the server, perhaps with thousands of others.
+    const bool is_queued =
+        !pending_calls_.empty() && pending_calls_.back()->start_time < last_sample_time_;
+    const Duration delay = is_queued ? scaled_delay : kRoundTripsPerBusyProbe * last_transit_time_;
+    probe_delay = std::max(kBusyProbeDelay, std::min(delay, scaled_delay));
+  }
   if (silence >= probe_delay) request_probe(0ns);
 }
 

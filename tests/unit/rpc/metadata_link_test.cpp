@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/clock_readings.pb.h"
 #include "protocol/link.pb.h"
 #include "rpc/server.h"
 #include "simulation/network.h"
@@ -116,6 +117,57 @@ TEST(MetadataLinkTest, SlowServerCostsOneConnectionToTheStandby) {
   simulator.run_for(30s);
   EXPECT_GT(probe_count, 10);
   EXPECT_EQ(standby_channels.size(), 1);
+}
+
+Task<Result<Response<pb::Probe>>> answer_probe_of_large_cluster(Runtime& runtime, int& probe_count,
+                                                                Call<pb::Probe> /*call*/) {
+  ++probe_count;
+  pb::Probe::Reply reply;
+  reply.set_term(1);
+  reply.set_time(runtime.get_time().time_since_epoch().count());
+  reply.set_client_count(4000);
+  co_return reply;
+}
+
+Task<Result<Response<pb::ReadClocks>>> hold_call(Runtime& runtime, Call<pb::ReadClocks> /*call*/) {
+  co_await sleep_for(runtime, 1h);
+  co_return pb::ReadClocks::Reply();
+}
+
+Task<> read_clocks(MetadataLink& link) {
+  std::ignore = co_await link.call<pb::ReadClocks>({}, kNoTimeout);
+}
+
+TEST(MetadataLinkTest, QueuedCallInALargeClusterCausesOneEarlyProbe) {
+  simulation::Simulator simulator(1);
+  simulation::SimulatedNetwork network(simulator);
+  simulation::Node& server_node = simulator.add_node("server");
+  simulation::Node& client_node = simulator.add_node("client");
+  ChannelPointer server_channel;
+  int probe_count = 0;
+  Dispatcher dispatcher;
+  dispatcher.add_handler<pb::Locate>(
+      Role::kClient, std::bind_front(reply_with_term<pb::Locate>, std::ref(server_channel)));
+  dispatcher.add_handler<pb::Probe>(
+      Role::kClient,
+      std::bind_front(answer_probe_of_large_cluster, std::ref(server_node), std::ref(probe_count)));
+  dispatcher.add_handler<pb::ReadClocks>(Role::kClient,
+                                         std::bind_front(hold_call, std::ref(server_node)));
+  Server server(server_node, dispatcher, nullptr);
+  ASSERT_TRUE(server.listen(network.attach_node(server_node, Role::kServer), "server:1"));
+  MetadataLink link(client_node, network.attach_node(client_node, Role::kClient),
+                    {.addresses = {"server:1"}});
+  ASSERT_TRUE(simulator.run_until([&] { return link.get_channel() != nullptr; }));
+
+  TaskScope scope;
+  for (int call_index = 0; call_index < 2; ++call_index) {
+    probe_count = 0;
+    client_node.post([&] { scope.spawn(read_clocks(link)); });
+    simulator.run_for(800ms);
+    EXPECT_EQ(probe_count, 1);
+    simulator.run_for(6s);
+    EXPECT_EQ(probe_count, 5);
+  }
 }
 
 }  // namespace
