@@ -136,6 +136,11 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
       }
     }
     if constexpr (requires { call.request.has_send_time(); }) command_order_.finish_execution();
+    if constexpr (std::is_same_v<M, pb::GetSpace>) {
+      // Write calls wait for this reply. Space grants are not journaled, but quota usage is.
+      const bool is_space_only = reply && reply->has_grant() && !reply->grant().has_quota();
+      if (!is_space_only || !term_.has_leader_lease()) co_await term_.wait_until_durable();
+    }
     if constexpr (kMayInvalidateQuotaGrants<M>) {
       co_await quota_grants_.wait_for_recalls(invalidation_count);
     }
@@ -236,7 +241,8 @@ void ActiveService::add_handlers() {
   add_handler<pb::LayoutReturn>(kEssential, layouts_, &LayoutService::return_layout);
   add_handler<pb::LayoutError>(kEssential, layouts_, &LayoutService::report_error);
   add_handler<pb::LayoutCommit>(kEssential, commits_, &CommitService::commit_layout);
-  add_handler<pb::GetSpace>(kEssential, quota_grants_, &QuotaGrants::get_space);
+  add_handler<pb::GetSpace>({.needs_lease = true, .is_result_durable = true}, quota_grants_,
+                            &QuotaGrants::get_space);
   add_handler<pb::LeaseStamps>(kDurableRead, stamp_leases_, &StampLeases::lease_stamps);
   add_handler<pb::SyncRead>(kNewWork, sync_reads_, &SyncReadService::synchronize_read);
 

@@ -103,5 +103,22 @@ TEST_F(PendingChangesTest, CommitDelaysOnlyItsFileUntilTheLeaderLeaseEnds) {
   EXPECT_FALSE(is_stat_answered("/directory/unrelated"));
 }
 
+TEST_F(PendingChangesTest, SpaceIsGrantedWithoutTheJournalOnlyUnderTheLeaderLease) {
+  pb::MakeNode::Request change;
+  *change.mutable_location() = make_location("/new");
+  change.set_mode(S_IFDIR | 0755);
+  start_change<pb::MakeNode>(change);
+  pb::GetSpace::Request request;
+  request.set_layout_id(layout_.layout_id());
+  for (const bool has_leader_lease : {true, false}) {
+    request.set_sequence(request.sequence() + 1);
+    Pending<pb::GetSpace> grant = writer_.start_call<pb::GetSpace>(request);
+    simulator_.run_for(20ms);
+    const bool is_granted = grant.is_ready() && writer_.finish_call<pb::GetSpace>(std::move(grant));
+    EXPECT_EQ(is_granted, has_leader_lease);
+    simulator_.run_for(1s);
+  }
+}
+
 }  // namespace
 }  // namespace leasefs::metadata
