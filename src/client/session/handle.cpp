@@ -13,8 +13,9 @@ constexpr uint64_t kMaxReadBudget = 32 * kMiB;
 // The reads of a longer regular run in a large file are unlikely to be repeated.
 constexpr uint64_t kMaxCachedRunBytes = 64 * kKiB;
 
-Task<Status> store_result(Task<Result<uint64_t>> read, std::optional<Result<uint64_t>>& result) {
-  result = co_await read;
+template <typename T, typename Destination>
+Task<Status> store_result(Task<T> task, Destination& result) {
+  result = co_await task;
   co_return Status();
 }
 
@@ -124,12 +125,15 @@ Task<Result<uint64_t>> Handle::read_current_view(DescriptorReads& reads,
   Lease& lease = *layout_.get_lease();
   std::optional<Result<uint64_t>> result;
   if (use_any_view_lease()) {
-    result = co_await read_committed(reads, pieces);
-    if (layout_.get_runtime().is_clock_trusted() || co_await lease.confirm_validity([&] {
-          return is_view_unchanged() && use_any_view_lease();
-        })) {
-      co_return std::move(*result);
-    }
+    if (layout_.get_runtime().is_clock_trusted()) co_return co_await read_committed(reads, pieces);
+    // The view must be current at some time during the call, so the probe runs beside the read.
+    const auto is_valid = [&] { return is_view_unchanged() && use_any_view_lease(); };
+    bool is_confirmed = false;
+    std::vector<Task<Status>> tasks;
+    tasks.push_back(store_result(read_committed(reads, pieces), result));
+    tasks.push_back(store_result(lease.confirm_validity(is_valid), is_confirmed));
+    CO_RETURN_IF_ERROR(co_await wait_for_all(layout_.get_runtime(), std::move(tasks)));
+    if (is_confirmed && is_view_unchanged()) co_return std::move(*result);
   }
   // The view is fetched beside the read, unless it is likely to have changed.
   std::vector<Task<Status>> tasks;
