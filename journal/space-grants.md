@@ -98,3 +98,28 @@ The first writers also took all of the space, so the others had it recalled, and
 | None | 3,541 |
 | A client that gets a fraction predicts fewer calls | 1,008 |
 | And a writer's desired bytes take at most half of an equal share of the file's room | 885 |
+
+## Requests of writers with a backlog
+
+The next run of 2 TB sent 710,000 requests, 44 for each mount and file. Three causes showed in the simulator:
+
+- A finished file keeps its last grant until its close. The bytes are stored by then, so they count twice, and only a recall of all grants returns them.
+- The write buffers of 4,000 mounts hold 500 GiB, which near the end is more than the servers can grant. Each mount then asks for every record, and
+  repeats the request every 100 ms, although its backlog keeps the links busy for a minute.
+- Desired bytes could take the last available ones. Stored bytes then lowered the free space, and the next required ones started a recall.
+
+The model has 32 writers, 8 servers with limited links and 4 files, with the real run's proportions: 28 records for each writer, file and server, and buffers
+for a quarter of the data. Its data fill 62% of the disks; the reserves of 8 servers take most of the rest. The counts are exact, and the stall is the same in all rows.
+
+| Change | Requests for each writer and file |
+| --- | --- |
+| None | 171 |
+| An idle layout returns its grant, and after a short grant a layout waits until half of its backlog is durable | 30 |
+| And desired bytes leave a quarter of the grantable space | 25 |
+| A sixteenth instead (chosen) | 20 |
+
+That wait first sent the partial batches, as it does in these figures. Their padding made `df` overstate the space of a small 4+2 cluster by 2.5%, so it now ends when only
+partial batches remain. `SpaceBacklogTest` is a smaller form of the model.
+
+With 100 writing mounts and 3,900 idle ones, the base grant was 60 kB per stripe, because it leaves room for four files of every client. From a layout's
+second request on it now divides the space among the existing grants only.

@@ -22,6 +22,12 @@ constexpr uint64_t kMinPredictedBytes = 64 * kKiB;
 constexpr uint64_t kSequentialGrowthFactor = 8;
 constexpr uint64_t kMinSequentialBytes = 8 * kMiB;
 constexpr Duration kMaxRetryDelay = 100ms;
+// A smaller backlog delays no request, and a smaller grant is not returned without a recall.
+constexpr uint64_t kMinManagedBytes = 256 * kKiB;
+constexpr Duration kMaxBacklogWait = 10s;
+// That wait also ends if no byte becomes durable for this long, as when a server hangs.
+constexpr Duration kBacklogProgressTimeout = 2s;
+constexpr Duration kIdleInterval = 3s;
 
 // A shard has its part of the bytes, and the whole descriptor.
 uint64_t compute_log_bytes(Striping striping, uint64_t length, uint64_t extent_count) {
@@ -152,9 +158,11 @@ void SpaceGrant::Charge::add_extent(Striping striping, uint64_t length) {
 }
 
 SpaceGrant::SpaceGrant(Layout& layout, Callback send_batches,
+                       std::function<bool()> has_sent_batches,
                        std::function<void(Callback)> start_commit)
     : layout_(layout),
       send_batches_(std::move(send_batches)),
+      has_sent_batches_(std::move(has_sent_batches)),
       start_commit_(std::move(start_commit)),
       request_mutex_(layout.get_runtime(), 1) {}
 
@@ -178,6 +186,43 @@ void SpaceGrant::apply_grant(const pb::SpaceGrant& grant) {
   const int count = std::min(amount.stripes_size(), amount.extra_bytes_size());
   for (int index = 0; index < count; ++index) {
     stripes_[amount.stripes(index)].extra_bytes = amount.extra_bytes(index);
+  }
+  if (count > 0 && idle_scope_.get_task_count() == 0) idle_scope_.spawn(return_idle_space());
+}
+
+uint64_t SpaceGrant::sum_stripe_bytes(uint64_t StripeSpace::* field) const {
+  uint64_t byte_count = 0;
+  for (const auto& entry : stripes_) byte_count += entry.second.*field;
+  return byte_count;
+}
+
+Task<> SpaceGrant::return_idle_space() {
+  while (layout_.get_status() && sum_stripe_bytes(&StripeSpace::extra_bytes) >= kMinManagedBytes) {
+    const std::pair usage(sequence_, sum_stripe_bytes(&StripeSpace::used_bytes));
+    co_await sleep_for(layout_.get_runtime(), kIdleInterval);
+    if (usage == std::pair(sequence_, sum_stripe_bytes(&StripeSpace::used_bytes)) &&
+        sum_stripe_bytes(&StripeSpace::held_bytes) <=
+            sum_stripe_bytes(&StripeSpace::extra_bytes) / 2 &&
+        request_mutex_.can_acquire(1)) {
+      co_await return_unused_space();
+    }
+  }
+}
+
+Task<> SpaceGrant::wait_for_backlog() {
+  uint64_t held_bytes = sum_stripe_bytes(&StripeSpace::held_bytes);
+  // Partial batches are not worth waiting for, and sending them early would waste space.
+  const uint64_t target_bytes = std::max(held_bytes / 2, kMinManagedBytes);
+  Runtime& runtime = layout_.get_runtime();
+  Backoff backoff(runtime, 1ms, kMaxRetryDelay, kMaxBacklogWait);
+  LocalTime progress_time = runtime.get_time();
+  while (held_bytes > target_bytes && has_sent_batches_() && !has_unanswered_recall_ &&
+         layout_.get_status() && !backoff.has_timed_out() &&
+         runtime.get_time() - progress_time < kBacklogProgressTimeout) {
+    co_await sleep_for(runtime, backoff.get_next_delay());
+    const uint64_t previous_bytes =
+        std::exchange(held_bytes, sum_stripe_bytes(&StripeSpace::held_bytes));
+    if (held_bytes < previous_bytes) progress_time = runtime.get_time();
   }
 }
 
@@ -250,6 +295,7 @@ Task<Status> SpaceGrant::request_space(SpaceRequirement requirement, const Space
   const auto permit = co_await request_mutex_.acquire();
   Backoff backoff = layout_.create_backoff();
   while (!covers(requirement)) {
+    if (is_space_scarce_) co_await wait_for_backlog();
     pb::GetSpace::Request request = release_unused_space();
     *request.mutable_write_range() = encode_range(requirement.range);
     request.set_write_bytes(requirement.byte_count);
@@ -258,6 +304,7 @@ Task<Status> SpaceGrant::request_space(SpaceRequirement requirement, const Space
     encode_requirement(striping, predict_requirement(forecast, streams),
                        *request.mutable_desired());
     CO_ASSIGN_OR_RETURN(const auto reply, co_await send_request(request));
+    is_space_scarce_ = true;
     if (reply.has_grant()) adapt_prediction(request, reply.grant().amount());
     if (reply.has_grant() || !is_limited_) continue;
     if (!layout_.may_keep_waiting(backoff, "space", reply.delay_reason())) {
@@ -281,6 +328,7 @@ void SpaceGrant::adapt_prediction(const pb::GetSpace::Request& request,
   const uint64_t desired_bytes = sum_bytes(request.desired());
   const uint64_t granted_bytes = subtract_saturating(
       sum_bytes(granted), sum_bytes(request.held()) + sum_bytes(request.required()));
+  is_space_scarce_ = granted_bytes < desired_bytes / 2;
   // A recall grants nothing, and says nothing about the room.
   if (granted_bytes == 0) return;
   const uint64_t byte_count =
@@ -296,6 +344,7 @@ pb::GetSpace::Request SpaceGrant::release_unused_space() {
   layout_.revoke_authorization();
   unreported_stored_bytes_ = get_max_stored_bytes();
   base_bytes_ = 0;
+  has_unanswered_recall_ = false;
   pb::GetSpace::Request request;
   request.set_sequence(++sequence_);
   request.set_commit_round_time(finished_round_time_);
@@ -327,6 +376,7 @@ void SpaceGrant::handle_recall(ClusterTime commit_round_time) {
     return start_commit_([this] { handle_recall(finished_round_time_ = started_round_time_); });
   }
   send_batches_();
+  has_unanswered_recall_ = true;
   // A running request has returned the space, or is about to; otherwise the recall is repeated.
   if (request_mutex_.can_acquire(1)) scope_.spawn(return_unused_space());
 }

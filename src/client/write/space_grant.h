@@ -81,8 +81,10 @@ class SpaceGrant {
   using Charges = absl::InlinedVector<Charge, 2>;
 
   // `send_batches` must send the partial batches, whose space is otherwise held indefinitely.
+  // `has_sent_batches` is true while a sealed batch awaits its acknowledgements.
   // `start_commit` must commit the earlier writes if the handle may, and then call its argument.
-  SpaceGrant(Layout& layout, Callback send_batches, std::function<void(Callback)> start_commit);
+  SpaceGrant(Layout& layout, Callback send_batches, std::function<bool()> has_sent_batches,
+             std::function<void(Callback)> start_commit);
   SpaceGrant(const SpaceGrant&) = delete;
   SpaceGrant& operator=(const SpaceGrant&) = delete;
   ~SpaceGrant();
@@ -125,16 +127,24 @@ class SpaceGrant {
   pb::GetSpace::Request release_unused_space();
   Task<Result<pb::GetSpace::Reply>> send_request(pb::GetSpace::Request request);
   Task<> return_unused_space();
+  // Runs while the grant is large. The metadata server charges stored bytes twice until it is told.
+  Task<> return_idle_space();
+  // Returns once half of the held bytes are durable, so that the next request can take their space.
+  Task<> wait_for_backlog();
+  [[nodiscard]] uint64_t sum_stripe_bytes(uint64_t StripeSpace::* field) const;
   void adapt_prediction(const pb::GetSpace::Request& request, const pb::SpaceAmount& granted);
   [[nodiscard]] StripeBytes predict_requirement(const SpaceForecast& own_forecast,
                                                 const WriteStreamSet& streams) const;
 
   Layout& layout_;
   Callback send_batches_;
+  std::function<bool()> has_sent_batches_;
   std::function<void(Callback)> start_commit_;
   ClusterTime started_round_time_ = 0;
   ClusterTime finished_round_time_ = 0;
   bool is_limited_ = false;
+  bool is_space_scarce_ = false;  // The last request of a write call got less than it desired.
+  bool has_unanswered_recall_ = false;
   uint64_t base_bytes_ = 0;
   std::map<uint32_t, StripeSpace> stripes_;
   uint64_t unreported_stored_bytes_ = 0;  // Of the grants before the current one.
@@ -143,6 +153,7 @@ class SpaceGrant {
   QuotaAllowance quota_;
   Semaphore request_mutex_;
   TaskScope scope_;
+  TaskScope idle_scope_;
 };
 
 }  // namespace leasefs::client

@@ -164,6 +164,10 @@ class Writer final : private Stager::Target {
   std::shared_ptr<Callback> on_file_change_ =
       std::make_shared<Callback>([this] { send_partial_batches(); });
   SpaceGrant space_grant_{layout_, [this] { send_partial_batches(); },
+                          [this] {
+                            return open_->unacknowledged_count > 0 ||
+                                   (committing_ && committing_->unacknowledged_count > 0);
+                          },
                           [this](Callback on_end) { commit_for_space(std::move(on_end)); }};
   std::shared_ptr<Transaction> open_;        // Receives new writes.
   std::shared_ptr<Transaction> committing_;  // Stays set if its commit fails.

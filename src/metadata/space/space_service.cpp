@@ -14,6 +14,9 @@ constexpr uint64_t kMinOpenBaseLimit = 4 * kMiB;
 constexpr uint64_t kSharesPerReusedGrant = 64;
 // The desired bytes of one request take at most this fraction of a server's available space.
 constexpr uint64_t kAvailableBytesPerDesiredByte = 8;
+// Desired bytes leave this fraction of a server's grantable space to required ones. Stored bytes
+// lower that space before their grants end, which would otherwise start a recall of all grants.
+constexpr uint64_t kGrantableBytesPerRequiredByte = 16;
 // Keeps the sums of all grants far below 2^64.
 constexpr uint64_t kMaxRequestedBytes = uint64_t{1} << 40;
 
@@ -265,7 +268,10 @@ Result<pb::GetSpace::Reply> SpaceService::get_space(const Caller& caller,
     set_grant(*layout,
               add_extra_bytes(grant->amount, limit_desired_bytes(file.id, request.desired())), 0);
     pb::SpaceAmount amount = grant->amount;
-    amount.set_base_bytes(choose_base_bytes(file.id, kMaxUnrequiredBytes));
+    // A layout that has used up two grants need not leave room for clients that write nothing.
+    const uint64_t share_count =
+        request.sequence() > 1 ? grants_.size() + kExpectedLayoutsPerClient : get_share_count();
+    amount.set_base_bytes(choose_base_bytes(file.id, kMaxUnrequiredBytes, share_count));
     set_grant(*layout, std::move(amount), 0).is_complete = true;
     grant->wait_start_time.reset();
   }
@@ -300,9 +306,9 @@ Result<CapacityModel::ClusterSpace> SpaceService::compute_cluster_space(
 
 // Such grants take at most half of a server's space, so that most requests need no recall, and
 // copies and compaction have room.
-uint64_t SpaceService::choose_base_bytes(FileId file_id, uint64_t max_bytes) const {
+uint64_t SpaceService::choose_base_bytes(FileId file_id, uint64_t max_bytes,
+                                         uint64_t share_count) const {
   const SpaceLedger::FileSpace& file = *ledger_.find_file(file_id);
-  const uint64_t share_count = get_share_count();
   uint64_t pool_bytes = max_bytes * share_count;  // For each replica.
   const ClusterTime now = term_.get_time();
   std::vector<SpaceLedger::ReplicaCount> counts = file.replica_counts;
@@ -327,8 +333,10 @@ uint64_t SpaceService::choose_open_base_bytes(FileId file_id) {
   if (is_new) {
     const size_t stripe_count = ledger_.find_file(file_id)->placement.stripes.size();
     position->second =
-        choose_base_bytes(file_id, std::clamp<uint64_t>(kMaxOpenGrantBytes / stripe_count,
-                                                        kMinOpenBaseLimit, kMaxUnrequiredBytes));
+        choose_base_bytes(file_id,
+                          std::clamp<uint64_t>(kMaxOpenGrantBytes / stripe_count, kMinOpenBaseLimit,
+                                               kMaxUnrequiredBytes),
+                          get_share_count());
   }
   return position->second;
 }
@@ -344,12 +352,13 @@ pb::SpaceAmount SpaceService::limit_desired_bytes(FileId file_id,
   for (const auto [server_id, byte_count] : sum_by_server(file, desired)) {
     if (term_.get_time() < ledger_.get_server(server_id).recall_end_time) return {};
     // Otherwise the first writers of a file take all, and the others have their grants recalled.
-    const uint64_t share_bytes = capacity_.get_file_share(server_id, file_id)
-                                     .get_grantable_bytes(file.get_target_count(server_id)) /
-                                 (2 * file.grant_count);
-    const uint64_t max_bytes =
-        std::min(share_bytes,
-                 capacity_.get_available_bytes(server_id, file_id) / kAvailableBytesPerDesiredByte);
+    const SpaceLedger::ServerSpace server = capacity_.get_file_share(server_id, file_id);
+    const uint64_t grantable_bytes = server.get_grantable_bytes(file.get_target_count(server_id));
+    const uint64_t available_bytes =
+        subtract_saturating(grantable_bytes - grantable_bytes / kGrantableBytesPerRequiredByte,
+                            server.get_charged_bytes());
+    const uint64_t max_bytes = std::min(grantable_bytes / (2 * file.grant_count),
+                                        available_bytes / kAvailableBytesPerDesiredByte);
     if (byte_count > max_bytes) {
       fraction = std::min(fraction, static_cast<double>(max_bytes) / byte_count);
     }

@@ -66,7 +66,8 @@ class SpaceService {
   void encode_grant(const LayoutGrant& grant, pb::SpaceGrant& message) const;
 
   // The bytes for each stripe that a layout gets without having asked for them.
-  [[nodiscard]] uint64_t choose_base_bytes(FileId file_id, uint64_t max_bytes) const;
+  [[nodiscard]] uint64_t choose_base_bytes(FileId file_id, uint64_t max_bytes,
+                                           uint64_t share_count) const;
   // The same for an OPEN. In a storm of them it reuses the result, which takes a pass over all of
   // the file's servers.
   uint64_t choose_open_base_bytes(FileId file_id);
