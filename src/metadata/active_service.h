@@ -11,6 +11,7 @@
 #include "metadata/layout/layout_service.h"
 #include "metadata/layout/lock_service.h"
 #include "metadata/layout/open_path_service.h"
+#include "metadata/layout/placement_announcer.h"
 #include "metadata/layout/soft_layout_service.h"
 #include "metadata/layout/sync_read_service.h"
 #include "metadata/namespace/attribute_service.h"
@@ -86,6 +87,7 @@ class ActiveService {
   ConflictQueue conflict_queue_{term_, recalls_, fences_};
   StampLeases stamp_leases_{term_, sessions_, grace_};
   LayoutEncoder encoder_{term_, sessions_, recalls_, grace_, stamp_leases_};
+  PlacementAnnouncer announcer_{term_, sessions_, encoder_};
   UnlinkedFileGuard unlinked_file_guard_{term_, grace_};
   DirectoryLeases directory_leases_{term_, recalls_.get_view_leases()};
   ReplicaTracker tracker_{term_, servers_};

@@ -88,19 +88,24 @@ uint64_t Term::add_fence(stored::Record& record, pb::Fence scope) const {
   fence.set_fence_id(allocate_id(record));
   fence.set_file_id(scope.file_id());
   fence.set_epoch(scope.epoch());
+  *fence.mutable_stripes() = scope.stripes();
   fence.set_client_id(scope.client_id());
   fence.set_expiry(get_ticket_horizon());
   metrics.fences.Increment();
   return fence.fence_id();
 }
 
-void Term::add_epoch_fence(stored::Record& record, const File& file) const {
+void Term::add_epoch_fence(stored::Record& record, const File& file,
+                           std::span<const uint32_t> stripes) const {
   const bool has_released_tickets =
       !file.released.writable.is_empty() && get_time_until(file.released_expiry) > 0s;
   if (file.layout_ids.empty() && !has_released_tickets) return;
   pb::Fence scope;
   scope.set_file_id(file.id);
   scope.set_epoch(file.placement.epoch + 1);
+  if (stripes.size() < file.stripes.size()) {
+    scope.mutable_stripes()->Add(stripes.begin(), stripes.end());
+  }
   add_fence(record, scope);
 }
 

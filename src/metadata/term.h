@@ -52,7 +52,9 @@ class Term {
   // Adds a fence for the tickets of `file_id` below `epoch`, or for those of `client_id`.
   uint64_t add_fence(stored::Record& record, pb::Fence scope) const;
   // Adds a fence to a `record` that advances the epoch of `file`, if any ticket may be valid.
-  void add_epoch_fence(stored::Record& record, const File& file) const;
+  // Unless `stripes` is empty, WRITEs to the file's other stripes stay admitted.
+  void add_epoch_fence(stored::Record& record, const File& file,
+                       std::span<const uint32_t> stripes = {}) const;
 
   [[nodiscard]] Duration get_age() const { return runtime.get_time() - start_time_; }
   [[nodiscard]] ClusterTime get_time() const { return first_time_ + get_age().count(); }

@@ -26,6 +26,9 @@ struct Striping {
   }
 };
 
+// The epoch that data servers are told for a deleted file.
+inline constexpr uint64_t kDeletedEpoch = UINT64_MAX;
+
 struct Placement {
   uint64_t epoch = 0;
   uint32_t stripe_unit = kDefaultStripeUnit;

@@ -240,7 +240,11 @@ Task<Result<rpc::Response<pb::LayoutRecall>>> SessionState::serve_recall(
 Task<Result<rpc::Response<pb::LayoutChanged>>> SessionState::serve_change(
     rpc::Call<pb::LayoutChanged> call) {
   if (const auto handle = co_await wait_for_handle(call.request.layout_id())) {
-    handle->get_layout().request_refresh(call.request.epoch());
+    if (call.request.has_layout()) {
+      handle->get_layout().apply_state(*call.request.mutable_layout());
+    } else {
+      handle->get_layout().request_refresh(call.request.epoch());
+    }
   }
   co_return pb::LayoutChanged::Reply();
 }

@@ -71,6 +71,7 @@ CopySource::Outcome<pb::OpenCopy> CopySource::handle_open_copy(rpc::Call<pb::Ope
   pb::Fence fence;
   fence.set_file_id(request.file_id());
   fence.set_epoch(request.epoch());
+  fence.add_stripes(request.stripe());
   server_.admission.apply_fence(fence);
   co_await server_.admission.drain_writes(fence);
 

@@ -1,6 +1,9 @@
 #include "data/service/admission.h"
 
+#include <absl/algorithm/container.h>
+
 #include "data/service/request_checks.h"
+#include "protocol/placement.h"
 #include "rpc/key_name.h"
 
 namespace leasefs::data {
@@ -25,16 +28,16 @@ bool decrement_count(Map& counts, const typename Map::key_type& key) {
 
 }  // namespace
 
-Admission::WriteGuard::WriteGuard(Admission& admission, const pb::Ticket& ticket)
+Admission::WriteGuard::WriteGuard(Admission& admission, const pb::Ticket& ticket, uint32_t stripe)
     : admission_(admission),
-      file_epoch_(ticket.file_id(), ticket.epoch()),
+      key_(ticket.file_id(), stripe, ticket.epoch()),
       client_id_(ticket.client_id()) {
-  ++admission_.write_counts_by_epoch_[file_epoch_];
+  ++admission_.write_counts_by_epoch_[key_];
   ++admission_.write_counts_by_client_[client_id_];
 }
 
 Admission::WriteGuard::~WriteGuard() {
-  const bool is_epoch_drained = decrement_count(admission_.write_counts_by_epoch_, file_epoch_);
+  const bool is_epoch_drained = decrement_count(admission_.write_counts_by_epoch_, key_);
   const bool is_client_drained = decrement_count(admission_.write_counts_by_client_, client_id_);
   if (is_epoch_drained ||
       (is_client_drained && admission_.client_fence_expiries_.contains(client_id_))) {
@@ -54,14 +57,24 @@ void Admission::extend_service(uint64_t term, ClusterTime serve_until) {
 Result<pb::Ticket> Admission::admit_ticket(std::string_view bytes, uint32_t stripe) {
   ASSIGN_OR_RETURN(pb::Ticket ticket, verify_ticket(bytes, key_));
   RETURN_IF_ERROR(check_ticket_stripe(ticket, stripe));
-  RETURN_IF_ERROR(admit_verified_ticket(ticket));
+  RETURN_IF_ERROR(check_ticket(ticket));
+  raise_epoch(ticket.file_id(), ticket.epoch());
   return ticket;
 }
 
-Status Admission::admit_verified_ticket(const pb::Ticket& ticket) {
-  RETURN_IF_ERROR(check_ticket(ticket));
+Status Admission::admit_write_ticket(const pb::Ticket& ticket) {
+  RETURN_IF_ERROR(check_write_ticket(ticket));
   raise_epoch(ticket.file_id(), ticket.epoch());
   return {};
+}
+
+Status Admission::check_stripe_fence(const pb::Ticket& ticket, uint32_t stripe) const {
+  const auto file = file_fences_.find(ticket.file_id());
+  if (file == file_fences_.end()) return {};
+  const auto fence = file->second.stripe_epochs.find(stripe);
+  if (fence == file->second.stripe_epochs.end() || ticket.epoch() >= fence->second) return {};
+  return make_error(ErrorCode::kFenced, "ticket epoch {} is below the epoch {} of stripe {}",
+                    ticket.epoch(), fence->second, stripe);
 }
 
 const pb::Ticket* Admission::find_renewal(const std::string& bytes) const {
@@ -79,7 +92,7 @@ Status Admission::renew_ticket(const std::string& old_bytes, const std::string& 
         "a ticket of layout {} and epoch {} cannot renew one of layout {} and epoch {}",
         new_ticket.layout_id(), new_ticket.epoch(), old_ticket.layout_id(), old_ticket.epoch());
   }
-  RETURN_IF_ERROR(check_ticket(new_ticket));
+  RETURN_IF_ERROR(check_write_ticket(new_ticket));
   if (renewals_.size() >= kMaxRenewalCount && !renewals_.contains(old_bytes)) {
     return make_error(ErrorCode::kRetryLater, "the data server already has {} ticket renewals",
                       kMaxRenewalCount);
@@ -89,9 +102,18 @@ Status Admission::renew_ticket(const std::string& old_bytes, const std::string& 
 }
 
 Status Admission::check_ticket(const pb::Ticket& ticket) const {
-  if (const uint64_t epoch = get_epoch(ticket.file_id()); ticket.epoch() < epoch) {
+  return check_ticket(ticket, get_epoch(ticket.file_id()));
+}
+
+Status Admission::check_write_ticket(const pb::Ticket& ticket) const {
+  const auto file = file_fences_.find(ticket.file_id());
+  return check_ticket(ticket, file == file_fences_.end() ? 0 : file->second.write_epoch);
+}
+
+Status Admission::check_ticket(const pb::Ticket& ticket, uint64_t min_epoch) const {
+  if (ticket.epoch() < min_epoch) {
     return make_error(ErrorCode::kFenced, "ticket epoch {} is below the file's epoch {}",
-                      ticket.epoch(), epoch);
+                      ticket.epoch(), min_epoch);
   }
   if (client_fence_expiries_.contains(ticket.client_id())) {
     return make_error(ErrorCode::kFenced, "client {} was evicted", ticket.client_id());
@@ -154,7 +176,13 @@ void Admission::apply_fence(const pb::Fence& fence) {
   Duration retention = std::clamp(Duration(fence.retention_ns()), 0ns, kMaxFenceRetention);
   retention += get_max_drift(retention);
   if (fence.file_id() != 0) {
-    raise_epoch(fence.file_id(), fence.epoch(), std::max(retention, kEpochRetention));
+    FileFence& file =
+        raise_epoch(fence.file_id(), fence.epoch(), std::max(retention, kEpochRetention));
+    if (fence.stripes().empty()) file.write_epoch = std::max(file.write_epoch, fence.epoch());
+    for (const uint32_t stripe : fence.stripes()) {
+      uint64_t& epoch = file.stripe_epochs[stripe];
+      epoch = std::max(epoch, fence.epoch());
+    }
   }
   if (fence.client_id() != 0) {
     LocalTime& expiry = client_fence_expiries_[fence.client_id()];
@@ -166,10 +194,12 @@ void Admission::raise_epoch(FileId file_id, uint64_t epoch) {
   raise_epoch(file_id, epoch, kEpochRetention);
 }
 
-void Admission::raise_epoch(FileId file_id, uint64_t epoch, Duration retention) {
+Admission::FileFence& Admission::raise_epoch(FileId file_id, uint64_t epoch, Duration retention) {
   FileFence& fence = file_fences_[file_id];
   fence.epoch = std::max(fence.epoch, epoch);
+  if (epoch == kDeletedEpoch) fence.write_epoch = epoch;
   fence.expiry = std::max(fence.expiry, runtime_.get_time() + retention);
+  return fence;
 }
 
 uint64_t Admission::get_epoch(FileId file_id) const {
@@ -178,10 +208,16 @@ uint64_t Admission::get_epoch(FileId file_id) const {
 }
 
 bool Admission::has_running_write(const pb::Fence& fence) const {
-  const auto oldest = write_counts_by_epoch_.lower_bound({fence.file_id(), 0});
-  return (oldest != write_counts_by_epoch_.end() &&
-          oldest->first < std::pair(fence.file_id(), fence.epoch())) ||
-         write_counts_by_client_.contains(fence.client_id());
+  for (auto entry = write_counts_by_epoch_.lower_bound({fence.file_id(), 0, 0});
+       entry != write_counts_by_epoch_.end(); ++entry) {
+    const auto [file_id, stripe, epoch] = entry->first;
+    if (file_id != fence.file_id()) break;
+    if (epoch < fence.epoch() &&
+        (fence.stripes().empty() || absl::c_linear_search(fence.stripes(), stripe))) {
+      return true;
+    }
+  }
+  return write_counts_by_client_.contains(fence.client_id());
 }
 
 Task<> Admission::drain_writes(pb::Fence fence) {
@@ -193,7 +229,8 @@ Task<> Admission::drain_all_writes() {
 }
 
 void Admission::prune_fences() {
-  absl::erase_if(renewals_, [this](const auto& entry) { return !check_ticket(entry.second); });
+  absl::erase_if(renewals_,
+                 [this](const auto& entry) { return !check_write_ticket(entry.second); });
   const LocalTime now = runtime_.get_time();
   absl::erase_if(file_fences_, [&](const auto& entry) { return entry.second.expiry < now; });
   absl::erase_if(client_fence_expiries_, [&](const auto& entry) {

@@ -5,8 +5,7 @@
 
 namespace leasefs::data {
 
-DiskStore::RunningWrite::RunningWrite(DiskStore& disk, ReplicaKey key,
-                                      std::shared_ptr<Admission::WriteGuard> guard,
+DiskStore::RunningWrite::RunningWrite(DiskStore& disk, ReplicaKey key, const pb::Ticket& ticket,
                                       rpc::Channel& channel, uint64_t byte_count,
                                       AbandonCallback on_abandon)
     : disk_(disk),
@@ -14,7 +13,7 @@ DiskStore::RunningWrite::RunningWrite(DiskStore& disk, ReplicaKey key,
       byte_count_(byte_count),
       on_abandon_(std::move(on_abandon)),
       start_time_(disk.context_.runtime.get_time()),
-      guard_(std::move(guard)),
+      guard_(std::in_place, disk.context_.shared.admission, ticket, key.stripe),
       position_(disk.running_writes_.insert(disk.running_writes_.end(), this)) {
   disk.context_.write_load.start_write(channel, byte_count);
 }

@@ -19,8 +19,8 @@ class DiskStore {
    public:
     using AbandonCallback = absl::AnyInvocable<void(Status)>;
 
-    RunningWrite(DiskStore& disk, ReplicaKey key, std::shared_ptr<Admission::WriteGuard> guard,
-                 rpc::Channel& channel, uint64_t byte_count, AbandonCallback on_abandon);
+    RunningWrite(DiskStore& disk, ReplicaKey key, const pb::Ticket& ticket, rpc::Channel& channel,
+                 uint64_t byte_count, AbandonCallback on_abandon);
     RunningWrite(const RunningWrite&) = delete;
     ~RunningWrite() { release_counts(); }
 
@@ -36,7 +36,7 @@ class DiskStore {
     uint64_t byte_count_;
     AbandonCallback on_abandon_;
     LocalTime start_time_;
-    std::shared_ptr<Admission::WriteGuard> guard_;  // Null once released.
+    std::optional<Admission::WriteGuard> guard_;  // Unset once released.
     std::list<RunningWrite*>::iterator position_;
   };
 

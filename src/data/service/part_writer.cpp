@@ -11,7 +11,6 @@ PartWriter::PartWriter(SharedContext& server, std::shared_ptr<DecodedWrite> writ
 
 Task<> PartWriter::store_parts(DiskRouter& router, rpc::Channel& channel) {
   const LocalTime start_time = server_.runtime.get_time();
-  std::vector<std::shared_ptr<Admission::WriteGuard>> guards(write_->tickets.size());
   for (size_t index = 0; index < parts_.size(); ++index) {
     DecodedWrite::Part& decoded = write_->parts[index];
     if (!decoded.status) continue;
@@ -19,22 +18,18 @@ Task<> PartWriter::store_parts(DiskRouter& router, rpc::Channel& channel) {
     decoded.status =
         target ? target->disk->admit_write(decoded.key) : tl::unexpected(target.error());
     if (!decoded.status) continue;
-    std::shared_ptr<Admission::WriteGuard>& guard = guards[decoded.ticket_index];
-    if (!guard)
-      guard = std::make_shared<Admission::WriteGuard>(server_.admission,
-                                                      *write_->tickets[decoded.ticket_index]);
     RunningPart& part = parts_[index];
     part.writer = this;
     part.decoded = &decoded;
     part.byte_count = decoded.batch->entry.payload_size();
     part.target = std::move(*target);
-    part.counts.emplace(*part.target.disk, decoded.key, guard, channel, part.byte_count,
+    part.counts.emplace(*part.target.disk, decoded.key, *write_->tickets[decoded.ticket_index],
+                        channel, part.byte_count,
                         [this, &part](Status status) { set_outcome(part, std::move(status)); });
     ++undecided_count_;
     ++running_count_;
     start_part(part);
   }
-  guards.clear();
   if (parts_.size() > 1) server_.runtime.reach_fault_point("write_parts_started");
   while (undecided_count_ > 0) co_await changed_.wait();
   for (RunningPart& part : parts_) {

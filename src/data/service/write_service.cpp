@@ -91,21 +91,32 @@ void WriteService::admit_tickets(DecodedWrite& write) {
   for (size_t index = 0; index < write.tickets.size(); ++index) {
     Result<pb::Ticket>& ticket = write.tickets[index];
     if (!ticket) continue;
-    Status status = server_.admission.admit_verified_ticket(*ticket);
+    Status status = server_.admission.admit_write_ticket(*ticket);
     if (has_error(status, ErrorCode::kFenced)) {
       // Every fence that covers the old ticket also covers its renewal.
       if (const pb::Ticket* renewal =
               server_.admission.find_renewal(write.request.tickets(static_cast<int>(index)))) {
         replace_ticket(write, index, *renewal);
-        status = server_.admission.admit_verified_ticket(*ticket);
+        status = server_.admission.admit_write_ticket(*ticket);
       }
     }
     if (!status) ticket = tl::unexpected(std::move(status.error()));
   }
   for (DecodedWrite::Part& part : write.parts) {
-    if (const auto& ticket = write.tickets[part.ticket_index]; !ticket)
+    if (const auto& ticket = write.tickets[part.ticket_index]; !ticket) {
       part.status = tl::unexpected(ticket.error());
+    } else if (part.status) {
+      part.status = admit_part(*ticket, part.key);
+    }
   }
+}
+
+Status WriteService::admit_part(const pb::Ticket& ticket, ReplicaKey key) const {
+  if (ticket.epoch() >= server_.admission.get_epoch(key.file_id)) return {};
+  RETURN_IF_ERROR(server_.admission.check_stripe_fence(ticket, key.stripe));
+  // An update can remove a replica before the fence arrives, and nothing would remove a new one.
+  const ReplicaPointer replica = router_.find_replica(key).replica;
+  return replica && replica->has_log() ? Status() : server_.admission.check_ticket(ticket);
 }
 
 std::vector<Task<Status>> WriteService::list_update_waits(const DecodedWrite& write) {

@@ -27,6 +27,8 @@ class WriteService {
   TransferScheduler& get_write_scheduler(const rpc::Channel& channel);
   // Replaces each ticket that is refused with its error.
   void admit_tickets(DecodedWrite& write);
+  // A ticket of an earlier epoch may add to an existing replica of a stripe without a fence.
+  [[nodiscard]] Status admit_part(const pb::Ticket& ticket, ReplicaKey key) const;
   // Returns the waits for the placements that the parts need first.
   std::vector<Task<Status>> list_update_waits(const DecodedWrite& write);
   Task<Status> wait_for_update(ReplicaKey key, uint64_t epoch);

@@ -45,6 +45,7 @@ void Fences::encode_pending_fences(ServerId server_id, Messages& messages) const
     pb::Fence& message = *messages.Add();
     message.set_file_id(fence->file_id());
     message.set_epoch(fence->epoch());
+    *message.mutable_stripes() = fence->stripes();
     message.set_client_id(fence->client_id());
     message.set_retention_ns((retention + get_max_drift(retention)).count());
   }

@@ -70,9 +70,14 @@ void LayoutEncoder::append_state(const Layout& layout, pb::Lease& lease) {
 }
 
 void LayoutEncoder::encode_layout(const Layout& layout, uint64_t known_epoch, pb::Layout& message) {
-  encode_state(layout, message);
-  message.set_time(term_.get_time());  // Not after the start of the view lease.
+  encode_unleased_layout(layout, known_epoch, message);  // Its time precedes the view lease.
   message.set_view_lease_ns(view_leases_.grant_lease(layout, message.ticket_expiry()).count());
+}
+
+void LayoutEncoder::encode_unleased_layout(const Layout& layout, uint64_t known_epoch,
+                                           pb::Layout& message) {
+  encode_state(layout, message);
+  message.set_time(term_.get_time());
   const File& file = term_.state.files.at(layout.file_id);
   SharedParts uncached_parts;
   SharedParts& parts = file.layout_ids.size() > 1 ? shared_parts_[file.id] : uncached_parts;

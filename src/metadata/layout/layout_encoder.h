@@ -25,6 +25,8 @@ class LayoutEncoder {
   // Also adds the view with its lease, and the placement unless `known_epoch` is the current one.
   // Both are in serialized form.
   void encode_layout(const Layout& layout, uint64_t known_epoch, pb::Layout& message);
+  // The same without a view lease.
+  void encode_unleased_layout(const Layout& layout, uint64_t known_epoch, pb::Layout& message);
 
   // Returns a reply whose `layout` is the current state of one of the caller's layouts.
   template <typename Reply>

@@ -118,7 +118,9 @@ void Recalls::handle_effects(const Effects& effects) {
     }
     finish_complied_recalls(removed.layout_id);
   }
-  for (const Effects::NewEpoch& change : effects.new_epochs) announce_epoch(change);
+  for (const Effects::NewEpoch& change : effects.new_epochs) {
+    if (!change.has_new_placement) announce_epoch(change);  // See PlacementAnnouncer.
+  }
 }
 
 bool Recalls::has_complied(const Recall& recall) const {

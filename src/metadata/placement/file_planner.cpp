@@ -324,6 +324,7 @@ bool FilePlanner::plan_irregular_stripe(uint32_t stripe, FilePlan& plan) {
   if (result.has_new_writable_replica) placement.changed_epoch = next_epoch;
   if (result.has_new_writable_replica || result.has_lost_writable_replica) {
     plan.placement.epoch = next_epoch;
+    plan.fenced_stripes.push_back(stripe);
   }
   if (placement != file_.placement.stripes[stripe])
     plan.placement.stripes.set_stripe(stripe, placement);

@@ -29,7 +29,8 @@ struct PlacementHints {
 };
 
 struct FilePlan {
-  Placement placement;  // With the next epoch if the writable replicas change.
+  Placement placement;        // With the next epoch if the writable replicas change.
+  StripeList fenced_stripes;  // Those whose writable replicas change.
   // Servers with a replica that should move but has no target.
   absl::btree_set<ServerId> blocked_server_ids;
   absl::btree_set<ServerId> draining_server_ids;  // Those that keep a writable replica.

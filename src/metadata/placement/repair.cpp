@@ -273,7 +273,7 @@ FilePlan Repair::plan_file(const File& file, FilePlanner::Options options) {
     stored::SetPlacement& change = *record.add_mutations()->mutable_set_placement();
     change.set_file_id(file.id);
     *change.mutable_placement() = term_.state.encode_stored_placement(plan->placement);
-    if (plan->placement.epoch > file.placement.epoch) term_.add_epoch_fence(record, file);
+    if (!plan->fenced_stripes.empty()) term_.add_epoch_fence(record, file, plan->fenced_stripes);
     term_.metrics.placement_changes.Increment();
     term_.write_record(std::move(record));
     term_.runtime.reach_fault_point("placement_changed");

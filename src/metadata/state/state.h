@@ -34,8 +34,6 @@ namespace leasefs::metadata {
 // Raise it in each release that adds a stored field or mutation: an older server would ignore an
 // unknown field, and then lead or save a snapshot without it. All earlier versions are read.
 inline constexpr uint32_t kFormatVersion = 7;
-// The epoch that data servers are told for a deleted file.
-inline constexpr uint64_t kDeletedEpoch = UINT64_MAX;
 
 // Returns a pointer to the value of `key` in `map`, or null.
 template <typename Map, typename Key>
@@ -247,6 +245,7 @@ struct Effects {
   struct NewEpoch {
     FileId file_id;
     bool affects_readers;  // The placement or the size has changed too.
+    bool has_new_placement = false;
   };
   struct ReleasedLock {
     FileId file_id;

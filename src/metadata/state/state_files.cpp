@@ -289,7 +289,7 @@ Status RecordApplier::set_placement(const stored::SetPlacement& change) {
     effects_.changed_stripes.push_back({file->id, stripe, previous.stripes[stripe]});
   }
   if (placement.epoch > previous.epoch) {
-    effects_.new_epochs.push_back({file->id, /*affects_readers=*/true});
+    effects_.new_epochs.push_back({file->id, /*affects_readers=*/true, /*has_new_placement=*/true});
   }
   remove_stripes(*file);
   previous = std::move(placement);

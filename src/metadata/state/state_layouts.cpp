@@ -162,7 +162,8 @@ Status RecordApplier::add_fence(const stored::Fence& fence) {
   }
   state_.fences.push_back(fence);
   effects_.has_new_fence = true;
-  if (File* file = find_value(state_.files, fence.file_id())) {
+  // A fence of some stripes leaves the released tickets valid for the others.
+  if (File* file = find_value(state_.files, fence.file_id()); file && fence.stripes().empty()) {
     file->fenced.add_ranges(std::exchange(file->released, {}));
     file->fence_id = fence.fence_id();
   }

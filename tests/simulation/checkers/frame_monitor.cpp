@@ -87,6 +87,9 @@ void FrameMonitor::observe_layouts(std::function<void(const pb::Layout&)> observ
       [observer](const auto&, const auto&, const auto& reply, const auto&) {
         if (reply.open().has_layout()) observer(reply.open().layout());
       });
+  observe_requests<pb::LayoutChanged>([observer](const auto& request, const auto&) {
+    if (request.has_layout()) observer(request.layout());
+  });
   observe_layout_replies<pb::Connect, pb::Renew, pb::Open, pb::LayoutGet, pb::LayoutCommit,
                          pb::LayoutReturn, pb::SyncRead, pb::StatPath>(*this, observer);
 }

@@ -65,7 +65,7 @@ class FrameMonitor {
   void observe_sent_parts(std::function<void(const ObservedPart&, const Buffer& payload)> observer);
   void observe_acknowledged_parts(
       std::function<void(const ObservedCall&, const ObservedPart&)> observer);
-  // Invokes `observer` for each layout state in any reply of a metadata server.
+  // Invokes `observer` for each layout state in any message of a metadata server.
   void observe_layouts(std::function<void(const pb::Layout&)> observer);
 
   // Returns the request that a frame carries or answers.

@@ -183,6 +183,7 @@ Cluster::Cluster(Simulator& simulator, ClusterOptions options)
           operator_node_, network_.attach_node(operator_node_, rpc::Role::kClient), monitor_,
           report_,
           {kTicketKey, options_.metadata.lease, make_names("ds", options_.data_server_count)}),
+      stripe_fence_checker_(simulator, monitor_, report_, kTicketKey),
       operator_link_(operator_node_, network_.attach_node(operator_node_, rpc::Role::kOperator),
                      {options_.session.metadata_addresses}) {
   for (const std::string& name : options_.session.metadata_addresses) {

@@ -11,6 +11,7 @@
 #include "rpc/metadata_link.h"
 #include "simulation/checkers/fence_checker.h"
 #include "simulation/checkers/replica_checker.h"
+#include "simulation/checkers/stripe_fence_checker.h"
 #include "simulation/disk_provider.h"
 #include "simulation/store.h"
 
@@ -178,6 +179,7 @@ class Cluster {
   Node& operator_node_;
   ReplicaChecker replica_checker_;
   FenceChecker fence_checker_;
+  StripeFenceChecker stripe_fence_checker_;
   std::vector<std::unique_ptr<MetadataMachine>> metadata_machines_;
   std::vector<std::unique_ptr<DataMachine>> data_machines_;
   std::vector<std::unique_ptr<ClientMachine>> client_machines_;

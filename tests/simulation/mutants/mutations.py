@@ -21,7 +21,13 @@ class Mutation:
 MUTATIONS = {
     # A data server admits tickets of an earlier epoch.
     "fence_check": Mutation(
-        [Edit("src/data/service/admission.cpp", "ticket.epoch() < epoch)", "false)")], "FENCE_CHECK"
+        [Edit("src/data/service/admission.cpp", "ticket.epoch() < min_epoch)", "false)")],
+        "FENCE_CHECK",
+    ),
+    # A data server admits a WRITE whose ticket precedes a change of its stripe.
+    "stripe_fence_check": Mutation(
+        [Edit("src/data/service/admission.cpp", "ticket.epoch() >= fence->second", "true")],
+        "STRIPE_FENCE_CHECK",
     ),
     # A client adopts a layout state that a recall or a return has overtaken.
     "stale_grant_barrier": Mutation(

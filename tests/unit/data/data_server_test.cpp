@@ -133,8 +133,7 @@ TEST_F(DataServerTest, ExpiredTicketOfWriteCountsWhileItsRenewalIsValid) {
   EXPECT_EQ(get_error_code(write_batch(0, batch_, expired)), ErrorCode::kFenced);
 
   EXPECT_EQ(renew_ticket(make_ticket()), std::nullopt);
-  of_later_epoch.set_expiry(make_ticket().expiry());
-  EXPECT_TRUE(write_batch(0, batch_, of_later_epoch));
+  get_value(simulator_.run_task(start_fence(kFileId, of_later_epoch.epoch(), 0)));
   EXPECT_EQ(get_error_code(write_batch(0, batch_, expired)), ErrorCode::kFenced);
 }
 
@@ -166,6 +165,39 @@ TEST_F(DataServerTest, FenceWaitsForAdmittedWriteAndRefusesLaterOnes) {
     get_value(simulator_.run_task(std::move(fence)));
     get_value(simulator_.run_task(std::move(write)));
   }
+}
+
+TEST_F(DataServerTest, FenceOfOtherStripesNeitherAwaitsNorRefusesWrites) {
+  const auto start_stripe_fence = [this](uint32_t stripe) {
+    pb::ApplyFences::Request request;
+    pb::Fence& fence = *request.add_fences();
+    fence.set_file_id(kFileId);
+    fence.set_epoch(++metadata_.epoch);
+    fence.add_stripes(stripe);
+    return get_state(0).channel->call<pb::ApplyFences>(request, 60s);
+  };
+  const auto make_batch = [](uint32_t sequence) { return TestBatch({1, 1, sequence}, 0, "a", 1); };
+  const pb::Ticket ticket = make_ticket();
+  get_value(write_batch(0, make_batch(0), ticket));
+  hosts_[0].disk.set_hanging(true);
+  auto first_write = start_write(0, make_batch(1), ticket);
+  simulator_.run_for(10ms);
+  get_value(simulator_.run_task(start_stripe_fence(1)));
+  auto second_write = start_write(0, make_batch(2), ticket);
+  EXPECT_EQ(get_error_code(read_bytes(0, 0, 1, ticket)), ErrorCode::kFenced);
+
+  auto fence = start_stripe_fence(0);
+  simulator_.run_for(100ms);
+  EXPECT_FALSE(fence.is_ready());
+  hosts_[0].disk.set_hanging(false);
+  get_value(simulator_.run_task(std::move(fence)));
+  get_value(simulator_.run_task(std::move(first_write)));
+  get_value(simulator_.run_task(std::move(second_write)));
+
+  const pb::Ticket later_ticket = make_ticket();
+  get_value(simulator_.run_task(start_stripe_fence(1)));
+  EXPECT_EQ(get_error_code(write_batch(0, make_batch(3), ticket)), ErrorCode::kFenced);
+  get_value(write_batch(0, make_batch(3), later_ticket));
 }
 
 TEST_F(DataServerTest, StopsServingWithoutMetadataServer) {
