@@ -89,7 +89,8 @@ class ActiveService {
   LayoutEncoder encoder_{term_, sessions_, recalls_, grace_, stamp_leases_};
   PlacementAnnouncer announcer_{term_, sessions_, encoder_};
   UnlinkedFileGuard unlinked_file_guard_{term_, grace_};
-  DirectoryLeases directory_leases_{term_, recalls_.get_view_leases()};
+  CacheLeases cache_leases_{term_, sessions_};
+  DirectoryLeases directory_leases_{term_, cache_leases_};
   ReplicaTracker tracker_{term_, servers_};
   UpdateStream updates_{term_, servers_, tracker_};
   AbortFlusher abort_flusher_{term_};
@@ -116,7 +117,7 @@ class ActiveService {
   CommitService commits_{term_, sessions_, servers_, encoder_, quota_grants_};
   QuotaService quotas_{term_, space_, quota_grants_};
   TrashService trash_{term_, directory_leases_, quota_grants_};
-  LostFoundService lost_found_{term_};
+  LostFoundService lost_found_{term_, directory_leases_};
   CommandAttributes command_attributes_{term_, attributes_, trash_};
   KeyService keys_{term_, sessions_, leases_, fences_, servers_, directory_leases_};
   SyncReadService sync_reads_{term_, sessions_, recalls_, encoder_};

@@ -52,6 +52,7 @@ void KeyService::squash_root(const pb::KeyPolicy& policy, Caller& caller) {
       client_id < std::max(policy.squash_change_id(), policy.squash_adoption_id())) {
     directory_leases_.restrict_to_public_files(client_id);
   }
+  caller.is_root_squashed = true;
   pb::Credentials& credentials = caller.credentials;
   if (credentials.user_id() == 0) credentials.set_user_id(kAnonymousId);
   std::ranges::replace(*credentials.mutable_group_ids(), 0, kAnonymousId);
@@ -130,7 +131,7 @@ void KeyService::adopt_policy(const pb::KeyPolicy& policy) {
 
 Task<> KeyService::enforce_adopted_policy(pb::KeyPolicy policy) {
   if (policy.is_revoked()) co_await evict_clients(policy.name());
-  if (policy.squashes_root()) co_await directory_leases_.end_all_leases();
+  if (policy.squashes_root()) co_await directory_leases_.get_cache_leases().end_all_leases();
 }
 
 Task<Result<pb::SetKeyPolicy::Reply>> KeyService::set_policy(
@@ -168,9 +169,9 @@ Task<Result<pb::SetKeyPolicy::Reply>> KeyService::set_policy(
   if (request.is_revoked() && policy.is_revoked()) {
     reply.set_evicted_count(co_await evict_clients(name));
   }
-  // The evicted clients rely on their caches until their view leases end.
-  if (reply.evicted_count() > 0) co_await sleep_for(term_.runtime, ViewLeases::kDuration);
-  if (request.squashes_root()) co_await directory_leases_.end_all_leases();
+  // The evicted clients rely on their caches until their view and cache leases end.
+  if (reply.evicted_count() > 0) co_await sleep_for(term_.runtime, CacheLeases::kDuration);
+  if (request.squashes_root()) co_await directory_leases_.get_cache_leases().end_all_leases();
   co_await copies_.wait_until_saved();
   co_return reply;
 }

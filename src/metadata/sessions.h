@@ -18,6 +18,7 @@ struct Caller {
   std::optional<uint64_t> outcome;
   FileId outcome_file_id = 0;
   std::optional<ClusterTime> deadline;  // See pb::RequestContext::caller_deadline.
+  bool is_root_squashed = false;        // By the policy of its key, whichever its user.
 
   // True for the holder of a per-user key; see Confinement.
   [[nodiscard]] bool is_confined() const { return channel->get_peer().user_id.has_value(); }

@@ -164,7 +164,7 @@ bool Handle::use_any_view_lease() {
   if (is_writable_) return own_writes_.is_file_private() && layout_.use_view_lease();
   if (layout_.use_view_lease()) return true;
   const pb::Attributes* attributes =
-      layout_.get_lease()->get_name_cache().find_file(layout_.get_file_id());
+      layout_.get_lease()->get_name_cache().find_valid_file(layout_.get_file_id());
   if (attributes != nullptr) return attributes->change_count() == file_->view.get_change_count();
   const auto writer = std::ranges::find_if(
       file_->handles, [](const Handle* handle) { return handle->own_writes_.is_file_private(); });

@@ -8,7 +8,7 @@ namespace {
 bool is_unchanged(const OpenResult& opened) {
   Layout& layout = opened.get_layout();
   const pb::Attributes* current =
-      layout.get_lease()->get_name_cache().find_file(layout.get_file_id());
+      layout.get_lease()->get_name_cache().find_valid_file(layout.get_file_id());
   return current != nullptr && current->change_time_ns() == opened.attributes.change_time_ns() &&
          current->mode() == opened.attributes.mode() &&
          current->user_id() == opened.attributes.user_id() &&

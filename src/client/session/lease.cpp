@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kConnectCallTimeout = 10s;
 constexpr Duration kServerMapTimeout = 5s;
 constexpr Duration kMinLeaseDuration = 10ms;
-// No view or directory lease lasts longer.
+// No view lease lasts longer.
 constexpr Duration kLeaseProbeTimeout = 500ms;
 // One failed data server changes every open file. If all clients fetched all their layouts at once,
 // renewals and commits would wait for seconds. See journal/leader-lease-under-load.md.

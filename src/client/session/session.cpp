@@ -29,6 +29,7 @@ class ConnectedSession final : public Session {
     return pool.get_read_permits().get_release_count() +
            pool.get_replication_permits().get_release_count();
   }
+  NameLeases& get_name_leases() override { return state_.get_name_leases(); }
   void enable_timeouts() override { state_.enable_timeouts(); }
   Task<Status> disconnect() override { return state_.disconnect(); }
   Task<> connect_to_data_servers() override { return state_.get_pool().connect_to_servers(); }
@@ -46,7 +47,7 @@ class ConnectedSession final : public Session {
   }
 
   Task<Result<pb::Stat::Reply>> call(pb::Stat::Request request) override {
-    if (auto reply = co_await state_.stat_leased_file(request.location())) {
+    if (auto reply = co_await state_.get_name_leases().find_attributes(request)) {
       co_return std::move(*reply);
     }
     for (bool has_waited = false;;) {
@@ -61,7 +62,7 @@ class ConnectedSession final : public Session {
     }
   }
   Task<Result<pb::Stat::Reply>> stat_committed(pb::Stat::Request request) override {
-    if (auto reply = co_await state_.stat_leased_file(request.location())) {
+    if (auto reply = co_await state_.get_name_leases().find_attributes(request)) {
       co_return std::move(*reply);
     }
     co_return co_await state_.call<pb::Stat>(std::move(request));
@@ -104,7 +105,7 @@ class ConnectedSession final : public Session {
   }
 
   Task<Result<pb::ReadDirectory::Reply>> call(pb::ReadDirectory::Request request) override {
-    CO_ASSIGN_OR_RETURN(auto reply, co_await state_.read_directory(request));
+    CO_ASSIGN_OR_RETURN(auto reply, co_await state_.get_name_leases().read_directory(request));
     if (commits_for_sizes_) {
       bool has_committed = false;
       for (const pb::DirectoryEntry& entry : reply.entries()) {
@@ -113,7 +114,7 @@ class ConnectedSession final : public Session {
           has_committed = true;
       }
       if (has_committed) {
-        CO_ASSIGN_OR_RETURN(reply, co_await state_.read_directory(request));
+        CO_ASSIGN_OR_RETURN(reply, co_await state_.get_name_leases().read_directory(request));
       }
     }
     for (pb::DirectoryEntry& entry : *reply.mutable_entries()) {

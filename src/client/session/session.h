@@ -17,6 +17,7 @@
 
 namespace leasefs::client {
 
+class NameLeases;
 class StagingBuffer;
 class StagingLanes;
 
@@ -214,8 +215,8 @@ struct SessionOptions {
       allocate_credits;  // If set, for the credits of each layout with staging buffers.
   // For repeated reads on read-only handles. Only mounts have it, where processes share it.
   uint64_t data_cache_bytes = 0;
-  // Keeps the names and attributes of small, unchanged files under directory leases. Only mounts
-  // do, because programs there look up the same files many times; see journal/directory-leases.md.
+  // Keeps the names and attributes of unchanged inodes under directory leases. Only mounts do,
+  // because programs there look up the same files many times; see journal/cache-leases.md.
   bool caches_names = false;
   // An operation that makes no progress for this long fails with an error that names the cause.
   Duration operation_timeout = 120s;
@@ -254,6 +255,7 @@ class Session {
   [[nodiscard]] virtual std::map<FileId, uint64_t> list_lost_locks() = 0;
   // Increases with each read from a data server and each batch that ends.
   [[nodiscard]] virtual uint64_t count_transfers() = 0;
+  virtual NameLeases& get_name_leases() = 0;
   // Clears SessionOptions::waits_through_outages, also for running calls, so that a shutdown ends.
   virtual void enable_timeouts() = 0;
   virtual Task<Status> disconnect() = 0;

@@ -3,27 +3,11 @@
 #include "protocol/open_request.h"
 
 namespace leasefs::client {
-namespace {
-
-template <typename Request>
-const pb::Credentials& get_credentials(const Request& request, const SessionOptions& options) {
-  return request.context().has_credentials() ? request.context().credentials()
-                                             : options.credentials;
-}
-
-}  // namespace
 
 Task<Result<pb::StatPath::Reply>> SessionState::stat_path(pb::StatPath::Request request) {
-  const uint32_t user_id = get_credentials(request, options_).user_id();
   request.set_needs_leases(request.needs_leases() && options_.caches_names);
   if (request.needs_leases()) {
-    const std::shared_ptr<Lease> lease = lease_;
-    std::optional<pb::StatPath::Reply> cached;
-    const bool is_confirmed = co_await lease->confirm_validity([&] {
-      cached = lease->get_name_cache().find_path(user_id, request.location());
-      return cached.has_value();
-    });
-    if (is_confirmed && cached) co_return std::move(*cached);
+    if (auto cached = co_await name_leases_.find_path(request)) co_return std::move(*cached);
   }
   co_return co_await look_up_path(std::move(request));
 }
@@ -33,11 +17,7 @@ Task<Result<SessionState::PathLookup>> SessionState::send_lookup(
   const absl::Cleanup on_exit = [this, open_number = begin_open()] { finish_open(open_number); };
   Attempt attempt;
   CO_ASSIGN_OR_RETURN(auto reply, co_await send_request<pb::StatPath>(request, &attempt));
-  if (attempt.are_leases_valid()) {
-    attempt.lease->get_name_cache().store_path(get_credentials(request, options_).user_id(),
-                                               request.location(), reply,
-                                               attempt.view_request.time);
-  }
+  name_leases_.store_path(*attempt.lease, request, reply, attempt.view_request.time);
   if (!reply.has_layout() || reply.steps().empty()) co_return PathLookup{std::move(reply)};
   pb::Open::Request open_request;
   *open_request.mutable_context() = request.context();
@@ -83,31 +63,9 @@ Result<OpenResult> SessionState::accept_prefetched_open(const Attempt& attempt,
   return opened;
 }
 
-Task<Result<pb::ReadDirectory::Reply>> SessionState::read_directory(
-    pb::ReadDirectory::Request request) {
-  const uint32_t user_id = get_credentials(request, options_).user_id();
-  request.set_needs_lease(options_.caches_names);
-  Attempt attempt;
-  CO_ASSIGN_OR_RETURN(auto reply, co_await call<pb::ReadDirectory>(std::move(request), &attempt));
-  if (attempt.are_leases_valid()) {
-    attempt.lease->get_name_cache().store_listing(user_id, reply, attempt.view_request.time);
-  }
-  co_return reply;
-}
-
-Task<std::optional<pb::Stat::Reply>> SessionState::stat_leased_file(const pb::Location& location) {
-  const std::shared_ptr<Lease> lease = lease_;
-  if (!co_await lease->confirm_validity([&] { return find_leased_file(location) != nullptr; })) {
-    co_return std::nullopt;
-  }
-  pb::Stat::Reply reply;
-  *reply.mutable_attributes() = *find_leased_file(location);
-  co_return reply;
-}
-
 const pb::Attributes* SessionState::find_leased_file(const pb::Location& location) const {
   if (!location.path().empty() || lease_->is_expired()) return nullptr;
-  return lease_->get_name_cache().find_file(location.base_id());
+  return lease_->get_name_cache().find_valid_file(location.base_id());
 }
 
 }  // namespace leasefs::client

@@ -18,6 +18,7 @@ bool may_share_open(const pb::Open::Request& request) {
 
 Task<Result<OpenResult>> SessionState::open_shared_handle(pb::Open::Request request,
                                                           OpenOptions options) {
+  name_leases_.record_open();
   std::optional<OpenResult> opened = co_await take_idle_handle(request, options);
   if (!opened) {
     if (!may_share_open(request)) co_return co_await open_or_join(std::move(request), options);
@@ -45,7 +46,7 @@ Task<std::optional<OpenResult>> SessionState::take_idle_handle(const pb::Open::R
     opened = idle_handles_.take_handle(request, options.prefetched_layout_id);
   }
   if (!opened && is_read_only(request) && idle_handles_.has_handle(request.location().base_id()) &&
-      co_await stat_leased_file(request.location())) {
+      co_await name_leases_.confirm_file(request.location().base_id())) {
     opened = idle_handles_.take_handle(request, 0);
   }
   co_return opened;

@@ -24,6 +24,7 @@ SessionState::SessionState(Runtime& runtime, rpc::Network& network,
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_change);
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_flush);
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_view_revocation);
+  dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_cache_revocation);
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_space_recall);
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_margin);
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_trim);
@@ -265,7 +266,6 @@ Task<Result<rpc::Response<pb::LayoutFlush>>> SessionState::serve_flush(
 Task<Result<rpc::Response<pb::RevokeView>>> SessionState::serve_view_revocation(
     rpc::Call<pb::RevokeView> call) {
   lease_->count_view_revocation();
-  lease_->get_name_cache().remove_directory(call.request.file_id());
   std::vector<std::shared_ptr<Handle>> handles;
   if (const auto file = find_file(call.request.file_id())) {
     for (Handle* handle : file->handles) handles.push_back(handle->shared_from_this());
@@ -275,6 +275,12 @@ Task<Result<rpc::Response<pb::RevokeView>>> SessionState::serve_view_revocation(
     co_await handle->get_layout().return_view_lease();
   }
   co_return pb::RevokeView::Reply();
+}
+
+Task<Result<rpc::Response<pb::RevokeCache>>> SessionState::serve_cache_revocation(
+    rpc::Call<pb::RevokeCache> call) {
+  co_await name_leases_.apply_revocations(call.request.lease());
+  co_return pb::RevokeCache::Reply();
 }
 
 Task<Result<rpc::Response<pb::SpaceRecall>>> SessionState::serve_space_recall(

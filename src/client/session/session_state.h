@@ -7,6 +7,7 @@
 #include "client/session/idle_handles.h"
 #include "client/session/joinable_handles.h"
 #include "client/session/lost_write_recorder.h"
+#include "client/session/name_leases.h"
 #include "client/session/request_sharer.h"
 #include "client/session/unlock_retrier.h"
 
@@ -24,10 +25,6 @@ class SessionState {
     std::shared_ptr<Lease> lease;
     Lease::ViewRequest view_request;
     uint64_t close_count = 0;
-
-    [[nodiscard]] bool are_leases_valid() const {
-      return !lease->is_view_request_revoked(view_request);
-    }
   };
 
   SessionState(Runtime& runtime, rpc::Network& network, std::shared_ptr<DataServerPool> pool,
@@ -41,11 +38,14 @@ class SessionState {
   UnlockRetrier& get_unlock_retrier() { return unlock_retrier_; }
   IdleHandles& get_idle_handles() { return idle_handles_; }
   JoinableHandles& get_joinable_handles() { return joinable_handles_; }
+  NameLeases& get_name_leases() { return name_leases_; }
   LossReporter& get_loss_reporter() { return loss_reporter_; }
   // For a call that is about to fail for a loss: waits until it is reported, and briefly until its
   // exact ranges are recorded.
   Task<> delay_failure();
   [[nodiscard]] ClientId get_client_id() const { return lease_->get_client_id(); }
+  // It may have expired.
+  [[nodiscard]] const std::shared_ptr<Lease>& get_current_lease() const { return lease_; }
   // Returns the current lease, or starts a new one if it has expired. Fails after disconnect().
   Result<std::shared_ptr<Lease>> get_lease();
   void enable_timeouts() { options_.waits_through_outages = false; }
@@ -93,11 +93,8 @@ class SessionState {
       idle_handles_.add_handle(std::move(*lookup.opened), request.context().credentials());
     co_return std::move(lookup.reply);
   }
-  // These two use and fill the name cache.
+  // Uses and fills the name cache.
   Task<Result<pb::StatPath::Reply>> stat_path(pb::StatPath::Request request);
-  Task<Result<pb::ReadDirectory::Reply>> read_directory(pb::ReadDirectory::Request request);
-  // Returns nothing unless `location` is the id of a file with a confirmed directory lease.
-  Task<std::optional<pb::Stat::Reply>> stat_leased_file(const pb::Location& location);
   // Closes a read-only handle in the background, unless it has other uses or an open reuses it
   // soon.
   void close_read_only(OpenResult opened, const pb::Open::Request& request);
@@ -170,6 +167,8 @@ class SessionState {
   Task<Result<rpc::Response<pb::LayoutChanged>>> serve_change(rpc::Call<pb::LayoutChanged> call);
   Task<Result<rpc::Response<pb::LayoutFlush>>> serve_flush(rpc::Call<pb::LayoutFlush> call);
   Task<Result<rpc::Response<pb::RevokeView>>> serve_view_revocation(rpc::Call<pb::RevokeView> call);
+  Task<Result<rpc::Response<pb::RevokeCache>>> serve_cache_revocation(
+      rpc::Call<pb::RevokeCache> call);
   Task<Result<rpc::Response<pb::SpaceRecall>>> serve_space_recall(rpc::Call<pb::SpaceRecall> call);
   Task<Result<rpc::Response<pb::SetStampMargin>>> serve_margin(rpc::Call<pb::SetStampMargin> call);
   Task<Result<rpc::Response<pb::TrimStampLease>>> serve_trim(rpc::Call<pb::TrimStampLease> call);
@@ -216,6 +215,7 @@ class SessionState {
         return result || has_error(result, ErrorCode::kTimeout);
       }};
   LostWriteRecorder lost_write_recorder_{runtime_, *this};
+  NameLeases name_leases_{runtime_, *this};
   std::optional<rpc::Dispatcher> dispatcher_;
 };
 

@@ -20,12 +20,12 @@ class DirectoryLookups {
     const MutexLock lock(mutex_);
     entries_[get_index(thread_id, hash)] = {hash, directory_id};
   }
-  // Returns 0 unless the thread's latest lookup has found a directory under `name`.
-  FileId find_directory(pid_t thread_id, const NodeTable::Name& name) {
+  // Returns nothing unless the thread's latest lookup was that of `name`.
+  std::optional<FileId> find_directory(pid_t thread_id, const NodeTable::Name& name) {
     const size_t hash = absl::HashOf(thread_id, name);
     const MutexLock lock(mutex_);
     const Entry& entry = entries_[get_index(thread_id, hash)];
-    return entry.hash == hash ? entry.directory_id : 0;
+    return entry.hash == hash ? std::optional(entry.directory_id) : std::nullopt;
   }
 
  private:

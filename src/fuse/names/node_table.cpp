@@ -94,6 +94,27 @@ void NodeTable::apply_rename(const Name& source, const Name& target) {
   if (position != directories_.end()) set_name(position->second, target);
 }
 
+uint64_t NodeTable::find_directory(const Name& name) {
+  const MutexLock lock(mutex_);
+  const auto position = directories_.find(name);
+  return position == directories_.end() ? 0 : get_file_id(position->second);
+}
+
+std::optional<size_t> NodeTable::count_names_to(NodeId node_id, uint64_t base_id,
+                                                std::span<const std::string> names) {
+  const MutexLock lock(mutex_);
+  std::vector<std::string_view> reversed_names;
+  while (get_file_id(node_id) != base_id) {
+    const auto position = nodes_.find(node_id);
+    if (position == nodes_.end() || reversed_names.size() == names.size()) return std::nullopt;
+    reversed_names.push_back(position->second.name.text);
+    node_id = position->second.name.parent_id;
+  }
+  if (!std::equal(reversed_names.rbegin(), reversed_names.rend(), names.begin()))
+    return std::nullopt;
+  return reversed_names.size();
+}
+
 void NodeTable::update_attributes(NodeId node_id, const pb::Attributes& attributes) {
   if (S_ISREG(attributes.mode())) return;
   const MutexLock lock(mutex_);

@@ -69,13 +69,20 @@ void PathPrefetcher::keep_path_during_call(const Request& request) {
 std::optional<pb::Attributes> PathPrefetcher::get_directory(const Request& request,
                                                             FileId directory_id) {
   std::shared_ptr<PrefetchedPath> path = request.get_prefetched_path();
-  if (path && is_second_parent_check(*path, request.get_thread_id(), directory_id)) {
+  if (path && !request.may_have_skipped(directory_id, path->fetch_time) &&
+      is_second_parent_check(*path, request.get_thread_id(), directory_id)) {
     path->has_repeated_parent = true;
     store_path(request, path);
     return *find_step(*path, path->names.size() - 1);
   }
   std::optional<PathCall> call = read_path_call(request.get_thread_id());
   if (!call) return std::nullopt;
+  if (auto remaining_names = find_remaining_names(request, *call)) {
+    path = fetch_path(request, directory_id, std::move(*call), std::move(*remaining_names), true);
+    if (!path) return std::nullopt;
+    store_path(request, path);
+    return path->reply.steps(0);
+  }
   std::string_view relative_path = call->path;
   if (relative_path.starts_with('/')) {
     if (directory_id != mounted_directory_id || !relative_path.starts_with(mount_prefix_))
@@ -95,18 +102,26 @@ std::optional<Result<pb::Attributes>> PathPrefetcher::look_up_name(const Request
                                                                    FileId directory_id,
                                                                    std::string_view name) {
   std::shared_ptr<PrefetchedPath> path = request.get_prefetched_path();
-  const bool is_next = path && is_next_lookup(*path, directory_id, name);
+  const bool is_next = path && is_next_lookup(*path, directory_id, name) &&
+                       !request.may_have_skipped(directory_id, path->fetch_time);
   if (path) path->is_at_last_name = is_next && path->lookup_count + 1 == path->names.size();
   if (!is_next) {
     // The path has entered the mount in another way, or has passed a symbolic link or "..".
     std::optional<PathCall> call = read_path_call(request.get_thread_id());
     if (!call) return std::nullopt;
-    std::vector<std::string> names = split_path(call->path);
-    // From the last occurrence, so that the prefetch does not go on after the call's end.
-    const auto position = std::find(names.rbegin(), names.rend(), name);
-    if (position == names.rbegin() || position == names.rend()) return std::nullopt;
-    names.erase(names.begin(), std::prev(position.base()));
-    path = fetch_path(request, directory_id, std::move(*call), std::move(names), false);
+    std::vector<std::string> names =
+        find_remaining_names(request, *call).value_or(std::vector<std::string>());
+    // LockedLookups shares the lookups of a name that is being created.
+    const bool is_whole_path =
+        !names.empty() && names.front() == name && (names.size() > 1 || !call->changes_entry);
+    if (!is_whole_path) {
+      names = split_path(call->path);
+      // From the last occurrence, so that the prefetch does not go on after the call's end.
+      const auto position = std::find(names.rbegin(), names.rend(), name);
+      if (position == names.rbegin() || position == names.rend()) return std::nullopt;
+      names.erase(names.begin(), std::prev(position.base()));
+    }
+    path = fetch_path(request, directory_id, std::move(*call), std::move(names), is_whole_path);
     if (!path) return std::nullopt;
   }
   const pb::Attributes* step = find_step(*path, ++path->lookup_count);
@@ -133,11 +148,39 @@ void PathPrefetcher::record_change(FileId directory_id, std::string_view name) {
 bool PathPrefetcher::is_start_of_path(const PathCall& call, pid_t thread_id,
                                       FileId directory_id) const {
   if (call.path.starts_with('/')) return true;
+  return find_start_directory(call, thread_id) == directory_id;
+}
+
+// For a relative path. Returns 0 if it starts outside the mount.
+FileId PathPrefetcher::find_start_directory(const PathCall& call, pid_t thread_id) const {
   const std::string link =
       call.directory_descriptor == AT_FDCWD
           ? fmt::format("/proc/{}/cwd", thread_id)
           : fmt::format("/proc/{}/fd/{}", thread_id, call.directory_descriptor);
-  return get_cached_identity(link.c_str()) == FileIdentity{device_, directory_id};
+  const Result<FileIdentity> identity = get_cached_identity(link.c_str());
+  return identity && identity->device == device_ ? identity->inode_number : 0;
+}
+
+// The kernel passes leased directories without a request, so the first one can be for any step.
+// Returns the names after the request's directory, if the caller's path leads there by plain names.
+std::optional<std::vector<std::string>> PathPrefetcher::find_remaining_names(
+    const Request& request, const PathCall& call) const {
+  FileSystem& file_system = request.get_file_system();
+  if (!file_system.leased_inodes.is_active()) return std::nullopt;
+  std::string_view path = call.path;
+  FileId base_id = mounted_directory_id;
+  if (path.starts_with(mount_prefix_)) {
+    path.remove_prefix(mount_prefix_.size());
+  } else {
+    base_id = path.starts_with('/') ? 0 : find_start_directory(call, request.get_thread_id());
+  }
+  if (base_id == 0) return std::nullopt;
+  std::vector<std::string> names = split_path(path);
+  const std::optional<size_t> count =
+      file_system.nodes.count_names_to(ActiveRequest::get_current().node_id, base_id, names);
+  if (!count) return std::nullopt;
+  names.erase(names.begin(), names.begin() + static_cast<ptrdiff_t>(*count));
+  return names;
 }
 
 // Returns null after any error, which the STAT of the kernel's own request then reports.

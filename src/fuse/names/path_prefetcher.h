@@ -74,6 +74,9 @@ class PathPrefetcher {
                                              bool is_whole_path);
   [[nodiscard]] bool is_start_of_path(const PathCall& call, pid_t thread_id,
                                       FileId directory_id) const;
+  [[nodiscard]] FileId find_start_directory(const PathCall& call, pid_t thread_id) const;
+  [[nodiscard]] std::optional<std::vector<std::string>> find_remaining_names(
+      const Request& request, const PathCall& call) const;
   void store_path(const Request& request, std::shared_ptr<PrefetchedPath> path);
   std::atomic<uint64_t>& get_last_change(FileId directory_id, std::string_view name);
 

@@ -85,6 +85,12 @@ Result<pb::Attributes> prefetch_or_fetch_attributes(const Request& request, fuse
   return attributes;
 }
 
+std::optional<pb::Attributes> find_leased_attributes(const Request& request, fuse_ino_t inode) {
+  auto answer = request.get_file_system().leased_inodes.find_inode(request, get_file_id(inode), {},
+                                                                   LeasedInodes::Use::kAttributes);
+  return answer ? std::move(answer->attributes) : std::nullopt;
+}
+
 Result<pb::Attributes> get_inode_attributes(const Request& request, fuse_ino_t inode,
                                             const FuseHandle* seeking_handle = nullptr) {
   if (const pb::Attributes* cached = request.find_preceding_lookup(get_file_id(inode))) {
@@ -147,12 +153,32 @@ Status update_size_for_stat(const Request& request, FileId file_id, uint64_t siz
   return {};
 }
 
+// Returns false, and sends no reply, unless the inode is leased.
+bool reply_leased_attributes(const Request& request, fuse_ino_t inode) {
+  FileSystem& file_system = request.get_file_system();
+  const auto answer = file_system.leased_inodes.find_inode(request, get_file_id(inode), {},
+                                                           LeasedInodes::Use::kReply);
+  if (!answer || !answer->attributes) return false;
+  const pb::Attributes& attributes = *answer->attributes;
+  if (S_ISREG(attributes.mode())) file_system.stale_retries.end_resolution(request.get_thread_id());
+  file_system.nodes.update_attributes(inode, attributes);
+  file_system.open_files.record_reported_size(attributes, request.get_fetch_time(),
+                                              answer->permit != nullptr);
+  if (answer->permit) {
+    answer->permit->reply_attributes(request.get_raw(), make_entry(attributes));
+  } else {
+    std::ignore = reply_attributes(request, make_entry(attributes));
+  }
+  return true;
+}
+
 Status get_attributes(const Request& request, fuse_ino_t inode, fuse_file_info* info) {
   if (inode == kPrivateDirectoryId)
     return reply_attributes(request, make_private_directory_entry());
   FileSystem& file_system = request.get_file_system();
   FuseHandle* seeking_handle = info == nullptr ? nullptr : &get_handle(info);
   if (seeking_handle != nullptr) seeking_handle->confirm_open();
+  if (reply_leased_attributes(request, inode)) return {};
   ASSIGN_OR_RETURN(const auto attributes, get_inode_attributes(request, inode, seeking_handle));
   if (S_ISREG(attributes.mode())) {
     // This request follows the last lookup of a system call, for the permission check.
@@ -169,8 +195,11 @@ Status get_attributes(const Request& request, fuse_ino_t inode, fuse_file_info* 
 }
 
 Status read_symlink(const Request& request, fuse_ino_t inode) {
-  ASSIGN_OR_RETURN(const auto attributes, get_inode_attributes(request, inode));
-  fuse_reply_readlink(request.get_raw(), attributes.symlink_target().c_str());
+  std::optional<pb::Attributes> attributes = find_leased_attributes(request, inode);
+  if (!attributes) {
+    ASSIGN_OR_RETURN(attributes, get_inode_attributes(request, inode));
+  }
+  fuse_reply_readlink(request.get_raw(), attributes->symlink_target().c_str());
   return {};
 }
 
@@ -302,6 +331,7 @@ Result<pb::Attributes> get_attributes_for_acl(const Request& request, fuse_ino_t
   const FileId file_id = get_file_id(inode);
   file_system.path_prefetcher.keep_path(request);
   auto cached = file_system.acl_cache.take_attributes(request.get_thread_id(), file_id);
+  if (auto leased = find_leased_attributes(request, inode)) return std::move(*leased);
   if (const pb::Attributes* looked_up = request.find_preceding_lookup(file_id)) return *looked_up;
   if (cached) return std::move(*cached);
   auto attributes = mark_missing_as_stale(fetch_attributes(request, make_location(inode)));
@@ -314,7 +344,10 @@ Status get_acl(const Request& request, fuse_ino_t inode, const char* name, size_
   if (inode != kPrivateDirectoryId) {
     ASSIGN_OR_RETURN(const auto attributes, get_attributes_for_acl(request, inode));
     const std::optional<std::string> value = encode_acl_attribute(attributes, name);
-    if (value) return reply_sized_bytes(request, *value, capacity);
+    if (value) {
+      request.get_file_system().leased_inodes.record_acl(attributes.file_id());
+      return reply_sized_bytes(request, *value, capacity);
+    }
   }
   fuse_reply_err(request.get_raw(), ENODATA);
   return {};

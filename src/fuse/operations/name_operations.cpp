@@ -14,18 +14,21 @@ constexpr double kPrivateNameTimeoutSeconds = 1e9;
 
 Status reply_entry(const Request& request, fuse_ino_t parent, const char* name,
                    const pb::Attributes& attributes, double name_timeout_seconds = 0,
-                   bool is_for_page_read = false) {
+                   bool is_for_page_read = false, const TimedReplies::Permit* permit = nullptr) {
   // The probe of a page read has a size that includes the bytes of that read.
   if (!is_for_page_read) {
     request.get_file_system().open_files.record_size_reply(attributes.file_id(), attributes.size());
   }
-  request.get_file_system().open_files.record_reported_size(attributes, request.get_fetch_time());
+  request.get_file_system().open_files.record_reported_size(attributes, request.get_fetch_time(),
+                                                            permit != nullptr);
   NodeTable& nodes = request.get_file_system().nodes;
   fuse_entry_param entry = make_entry(attributes);
   entry.entry_timeout = name_timeout_seconds;
   entry.ino = nodes.add_reference(request.get_thread_id(), {parent, name}, attributes);
   request.get_file_system().access_proofs.add_reference(attributes);
-  if (fuse_reply_entry(request.get_raw(), &entry) != 0) nodes.remove_references(entry.ino, 1);
+  const int result = permit != nullptr ? permit->reply_entry(request.get_raw(), entry)
+                                       : fuse_reply_entry(request.get_raw(), &entry);
+  if (result != 0) nodes.remove_references(entry.ino, 1);
   return {};
 }
 
@@ -84,6 +87,26 @@ Status look_up_private_name(const Request& request, const char* name) {
                      parsed->is_probe ? 0 : kPrivateNameTimeoutSeconds, parsed->is_for_page_read);
 }
 
+void record_lookup(const Request& request, fuse_ino_t parent, const char* name,
+                   const pb::Attributes* attributes) {
+  request.get_file_system().directory_lookups.record_lookup(
+      request.get_thread_id(), {parent, name},
+      attributes != nullptr && S_ISDIR(attributes->mode()) ? attributes->file_id() : 0);
+}
+
+Status reply_leased_name(const Request& request, fuse_ino_t parent, const char* name,
+                         const LeasedInodes::Answer& answer) {
+  record_lookup(request, parent, name, answer.attributes ? &*answer.attributes : nullptr);
+  if (answer.attributes) {
+    return reply_entry(request, parent, name, *answer.attributes, /*name_timeout_seconds=*/0,
+                       /*is_for_page_read=*/false, answer.permit.get());
+  }
+  if (!answer.permit)
+    return make_error(ErrorCode::kNotFound, "no such file or directory: \"{}\"", name);
+  answer.permit->reply_entry(request.get_raw(), {});
+  return {};
+}
+
 Status look_up_name(const Request& request, fuse_ino_t parent, const char* name) {
   if (parent == kPrivateDirectoryId) return look_up_private_name(request, name);
   if (parent == FUSE_ROOT_ID &&
@@ -93,10 +116,15 @@ Status look_up_name(const Request& request, fuse_ino_t parent, const char* name)
     fuse_reply_entry(request.get_raw(), &entry);
     return {};
   }
+  FileSystem& file_system = request.get_file_system();
+  if (file_system.leased_inodes.is_active() &&
+      !file_system.stale_retries.is_resolving(request.get_thread_id())) {
+    const auto answer = file_system.leased_inodes.find_inode(request, get_file_id(parent), name,
+                                                             LeasedInodes::Use::kReply);
+    if (answer) return reply_leased_name(request, parent, name, *answer);
+  }
   const Result<pb::Attributes> resolved = resolve_name(request, parent, name);
-  request.get_file_system().directory_lookups.record_lookup(
-      request.get_thread_id(), {parent, name},
-      resolved && S_ISDIR(resolved->mode()) ? resolved->file_id() : 0);
+  record_lookup(request, parent, name, resolved ? &*resolved : nullptr);
   RETURN_IF_ERROR(resolved);
   const pb::Attributes& attributes = *resolved;
   request.store_lookup(attributes);
@@ -145,9 +173,14 @@ Status make_link(const Request& request, fuse_ino_t inode, fuse_ino_t parent, co
   return reply_entry(request, parent, name, attributes);
 }
 
+// The kernel sends no LOOKUP for a name with a timeout.
 FileId find_looked_up_directory(const Request& request, fuse_ino_t parent, const char* name) {
-  return request.get_file_system().directory_lookups.find_directory(request.get_thread_id(),
-                                                                    {parent, name});
+  FileSystem& file_system = request.get_file_system();
+  const auto looked_up_id =
+      file_system.directory_lookups.find_directory(request.get_thread_id(), {parent, name});
+  if (looked_up_id) return *looked_up_id;
+  const FileId cached_id = file_system.nodes.find_directory({parent, name});
+  return request.may_have_skipped(cached_id, request.get_fetch_time()) ? cached_id : 0;
 }
 
 template <bool is_directory>

@@ -150,7 +150,8 @@ class OpenFiles {
   [[nodiscard]] bool record_write_back_error(FileId file_id, ErrorCode code);
   std::optional<ErrorCode> take_write_back_error(FuseHandle& handle);
   // Call it before each LOOKUP or GETATTR reply. `attributes` are not older than `fetch_time`.
-  void record_reported_size(const pb::Attributes& attributes, LocalTime fetch_time);
+  void record_reported_size(const pb::Attributes& attributes, LocalTime fetch_time,
+                            bool has_timeout = false);
   // Call it before that; see SizeReplies.
   void record_size_reply(FileId file_id, uint64_t size);
   // For any other reply from which the kernel may cache `size`.

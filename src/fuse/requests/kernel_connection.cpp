@@ -147,12 +147,16 @@ int reply_to_open(fuse_req_t request, uint64_t handle) {
 }
 
 int reply_to_create(fuse_req_t request, const fuse_entry_param& entry, uint64_t handle) {
-  const struct stat& status = entry.attr;
-  struct {
+  const struct {
     fuse_entry_out entry;
     fuse_open_out open;
-  } body{{.nodeid = entry.ino}, {.fh = handle, .open_flags = kFileOpenFlags}};
-  fuse_attr& attributes = body.entry.attr;
+  } body{{.nodeid = entry.ino, .attr = encode_kernel_attributes(entry.attr)},
+         {.fh = handle, .open_flags = kFileOpenFlags}};
+  return reply_with_body(request, body);
+}
+
+fuse_attr encode_kernel_attributes(const struct stat& status) {
+  fuse_attr attributes{};
   attributes.ino = status.st_ino;
   attributes.size = status.st_size;
   attributes.blocks = status.st_blocks;
@@ -167,7 +171,8 @@ int reply_to_create(fuse_req_t request, const fuse_entry_param& entry, uint64_t 
   attributes.uid = status.st_uid;
   attributes.gid = status.st_gid;
   attributes.blksize = status.st_blksize;
-  return reply_with_body(request, body);
+  attributes.rdev = status.st_rdev;
+  return attributes;
 }
 
 }  // namespace leasefs::fuse

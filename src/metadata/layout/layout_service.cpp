@@ -217,6 +217,8 @@ Result<LayoutId> LayoutService::create_file(const Caller& caller, const pb::Open
   if (path.has_trailing_slash) {
     return make_error(ErrorCode::kIsDirectory, "\"{}/\" can only name a directory", path.name);
   }
+  RETURN_IF_ERROR(check_new_entry(caller.credentials, path, /*is_directory=*/false));
+  RETURN_IF_ERROR(directory_leases_.check_changes({}, {path.directory}));
   pb::MakeNode::Request creation;
   creation.set_mode(S_IFREG | (request.mode() & ALLPERMS));
   creation.set_umask(request.umask());

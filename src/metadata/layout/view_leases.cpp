@@ -36,17 +36,13 @@ ViewLeases::ViewLeases(Term& term, Sessions& sessions)
 }
 
 Duration ViewLeases::grant_lease(const Layout& layout, ClusterTime ticket_expiry) {
-  const Duration duration = std::min(kDuration, Duration(ticket_expiry - term_.get_time()));
+  Duration duration = std::min(kDuration, Duration(ticket_expiry - term_.get_time()));
   if (duration <= 0s || is_revoking(layout.file_id)) return 0s;
   if (layout.may_write) return duration;
   if (term_.state.files.at(layout.file_id).open_transaction_count > 0) return 0s;
-  return grant_holder_lease(layout.file_id, layout.client_id, duration);
-}
-
-Duration ViewLeases::grant_holder_lease(FileId file_id, ClientId client_id, Duration duration) {
   duration = std::min(duration, term_.get_leader_lease_end() - term_.runtime.get_time());
-  if (duration <= 0s || is_revoking(file_id)) return 0s;
-  add_holder(file_id, client_id, duration);
+  if (duration <= 0s) return 0s;
+  add_holder(layout.file_id, layout.client_id, duration);
   return duration;
 }
 

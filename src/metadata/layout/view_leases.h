@@ -21,11 +21,9 @@ class ViewLeases {
 
   ViewLeases(Term& term, Sessions& sessions);
 
-  // Returns the duration of the lease that goes with a reply to `layout`; zero for none.
+  // Returns the duration of the lease that goes with a reply to `layout`; zero for none. That of a
+  // read-only layout ends within the leader lease, so that no later term has to wait.
   Duration grant_lease(const Layout& layout, ClusterTime ticket_expiry);
-  // Makes try_revoke(`file_id`), which may be a directory, wait for `client_id`. Returns for how
-  // long: at most `duration`, and within the leader lease, so that no later term has to wait.
-  Duration grant_holder_lease(FileId file_id, ClientId client_id, Duration duration);
   // Waits for the changes in progress. Then delays further ones until `client_id` answers their
   // callback, for at most `duration` and half a client lease.
   Task<> hold_view(FileId file_id, ClientId client_id, Duration duration);

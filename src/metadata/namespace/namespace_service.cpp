@@ -15,8 +15,6 @@ Status check_expected_inode(const ResolvedPath& path, FileId expected_id) {
                     expected_id);
 }
 
-constexpr int kDirectoryPageSize = 1024;
-
 // Checks that `path` can be removed by a call that expects a directory, or any other type.
 Status check_removal(const pb::Credentials& credentials, const ResolvedPath& path,
                      bool expects_directory) {
@@ -79,6 +77,8 @@ Result<pb::MakeNode::Reply> NamespaceService::make_node(const Caller& caller,
   if (caller.outcome) return make_attributes_reply<pb::MakeNode::Reply>(*caller.outcome);
   ASSIGN_OR_RETURN(const ResolvedPath path,
                    resolve_path(term_.state, caller.credentials, request.location(), false));
+  RETURN_IF_ERROR(check_new_entry(caller.credentials, path, S_ISDIR(request.mode())));
+  RETURN_IF_ERROR(directory_leases_.check_changes({}, {path.directory}));
   stored::Record record;
   ASSIGN_OR_RETURN(const FileId file_id,
                    add_new_inode(record, term_, servers_, caller.credentials, path, request));
@@ -107,7 +107,7 @@ Result<pb::Link::Reply> NamespaceService::link_inode(const Caller& caller,
   RETURN_IF_ERROR(check_metadata_space(term_));
   RETURN_IF_ERROR(
       check_link_quotas(term_.state, quota_grants_, *inode, target.directory->get_id()));
-  RETURN_IF_ERROR(directory_leases_.check_change(*inode));
+  RETURN_IF_ERROR(directory_leases_.check_changes({inode}, {target.directory}));
   stored::Record record;
   add_entry(record, target, file_id);
   sessions_.write_outcome(caller, std::move(record), file_id);
@@ -121,7 +121,7 @@ Result<pb::Remove::Reply> NamespaceService::remove_name(const Caller& caller,
                                                                   request.location(), false));
   RETURN_IF_ERROR(check_expected_inode(path, request.expected_file_id()));
   RETURN_IF_ERROR(check_removal(caller.credentials, path, request.is_directory()));
-  RETURN_IF_ERROR(directory_leases_.check_change(*path.inode));
+  RETURN_IF_ERROR(directory_leases_.check_changes({path.inode}, {path.directory}));
   RETURN_IF_ERROR(sessions_.check_deadline(caller, request.location()));
   stored::Record record;
   add_trash_entry(record, term_, caller.credentials, path);
@@ -147,8 +147,8 @@ Result<pb::Rename::Reply> NamespaceService::rename_entry(const Caller& caller,
   stored::Record record;
   if (source.inode != target.inode) {
     RETURN_IF_ERROR(check_rename(term_.state, caller.credentials, source, target));
-    RETURN_IF_ERROR(directory_leases_.check_change(*source.inode));
-    if (target.inode != nullptr) RETURN_IF_ERROR(directory_leases_.check_change(*target.inode));
+    RETURN_IF_ERROR(directory_leases_.check_changes({source.inode, target.inode},
+                                                    {source.directory, target.directory}));
     RETURN_IF_ERROR(check_link_quotas(term_.state, quota_grants_, *source.inode,
                                       target.directory->get_id(), source.directory->get_id()));
     RETURN_IF_ERROR(sessions_.check_deadline(caller, request.source(), /*includes_tree=*/true));
@@ -162,41 +162,6 @@ Result<pb::Rename::Reply> NamespaceService::rename_entry(const Caller& caller,
   }
   sessions_.write_outcome(caller, std::move(record));
   return {};
-}
-
-Result<pb::ReadDirectory::Reply> NamespaceService::read_directory(
-    const Caller& caller, const pb::ReadDirectory::Request& request) {
-  ASSIGN_OR_RETURN(const Inode* directory,
-                   resolve_inode(term_.state, caller.credentials, request.location()));
-  if (!directory->is_directory()) {
-    return make_error(ErrorCode::kNotDirectory, "inode {} is not a directory", directory->get_id());
-  }
-  RETURN_IF_ERROR(check_access(caller.credentials, *directory, R_OK));
-  // Without the search permission, a directory reveals only names, ids and types.
-  const bool shows_attributes =
-      !caller.is_confined() || check_access(caller.credentials, *directory, X_OK);
-  pb::ReadDirectory::Reply reply;
-  reply.set_parent_id(directory->parent_id);
-  auto position = directory->entries.upper_bound(request.start_after());
-  for (; position != directory->entries.end() && reply.entries_size() < kDirectoryPageSize;
-       ++position) {
-    pb::DirectoryEntry& entry = *reply.add_entries();
-    entry.set_name(position->first);
-    const Inode& inode = term_.state.inodes.at(position->second);
-    if (shows_attributes) {
-      *entry.mutable_attributes() = encode_attributes(term_.state, inode);
-    } else {
-      entry.mutable_attributes()->set_file_id(inode.get_id());
-      entry.mutable_attributes()->set_mode(inode.attributes.mode() & S_IFMT);
-    }
-  }
-  reply.set_has_more(position != directory->entries.end());
-  // The entries have no access proofs.
-  if (request.needs_lease() && !caller.is_confined() &&
-      check_access(caller.credentials, *directory, X_OK)) {
-    directory_leases_.lease_listing(caller.client_id, directory->get_id(), reply);
-  }
-  return reply;
 }
 
 }  // namespace leasefs::metadata

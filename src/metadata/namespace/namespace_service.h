@@ -1,7 +1,7 @@
 // The methods that read and change directories.
 #pragma once
 
-#include "metadata/namespace/directory_leases.h"
+#include "metadata/namespace/listing_service.h"
 #include "metadata/servers/data_servers.h"
 #include "metadata/sessions.h"
 
@@ -26,7 +26,9 @@ class NamespaceService {
   Result<pb::Remove::Reply> remove_name(const Caller& caller, const pb::Remove::Request& request);
   Result<pb::Rename::Reply> rename_entry(const Caller& caller, const pb::Rename::Request& request);
   Result<pb::ReadDirectory::Reply> read_directory(const Caller& caller,
-                                                  const pb::ReadDirectory::Request& request);
+                                                  const pb::ReadDirectory::Request& request) {
+    return ListingService(term_, directory_leases_).read_directory(caller, request);
+  }
 
  private:
   template <typename Reply>

@@ -40,7 +40,7 @@ Task<Result<pb::StatPath::Reply>> PathService::stat_path(const Caller& caller,
     }
   }
   const bool is_complete = resolved && !has_ended;
-  if (request.needs_leases()) directory_leases_.lease_path(caller.client_id, is_complete, reply);
+  if (request.needs_leases()) directory_leases_.lease_path(caller, reply);
   if (request.opens_last_step() && is_complete && sessions_.check_caller(caller) &&
       !reply.steps().rbegin()->is_incomplete() && !reply.steps().rbegin()->may_be_incomplete() &&
       check_access(caller.credentials, *resolved->inode, R_OK)) {

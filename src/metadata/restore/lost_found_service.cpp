@@ -46,6 +46,7 @@ Result<pb::RecoverLostFile::Reply> LostFoundService::recover_file(
                       request.file_id());
   }
   RETURN_IF_ERROR(check_new_entry(superuser, path, /*is_directory=*/false));
+  RETURN_IF_ERROR(directory_leases_.check_changes({}, {path.directory}));
   stored::Record record;
   add_entry(record, path, request.file_id());
   record.add_mutations()->set_remove_lost_file(request.file_id());

@@ -2,14 +2,15 @@
 // user 0 with mode 0600. They are repaired, drained and scrubbed like any other file.
 #pragma once
 
-#include "metadata/sessions.h"
+#include "metadata/namespace/directory_leases.h"
 #include "protocol/restore.pb.h"
 
 namespace leasefs::metadata {
 
 class LostFoundService {
  public:
-  explicit LostFoundService(Term& term) : term_(term) {}
+  LostFoundService(Term& term, DirectoryLeases& directory_leases)
+      : term_(term), directory_leases_(directory_leases) {}
 
   Result<pb::ListLostFiles::Reply> list_files(const Caller& caller,
                                               const pb::ListLostFiles::Request& request);
@@ -20,6 +21,7 @@ class LostFoundService {
 
  private:
   Term& term_;
+  DirectoryLeases& directory_leases_;
 };
 
 }  // namespace leasefs::metadata

@@ -257,7 +257,7 @@ Status TrashService::restore_entry(const pb::Credentials& credentials,
   RETURN_IF_ERROR(may_mix_quotas(*entry, *target.directory, item.target_path())
                       ? check_link_room(state, quota_grants_, inode, target.directory->get_id())
                       : check_link_quotas(state, quota_grants_, inode, target.directory->get_id()));
-  RETURN_IF_ERROR(directory_leases_.check_change(inode));
+  RETURN_IF_ERROR(directory_leases_.check_changes({&inode}, {target.directory}));
   stored::Record record;
   add_entry(record, target,
             inode.is_directory() ? add_directory_copy(record, inode) : inode.get_id());

@@ -56,7 +56,7 @@ template <typename... Methods>
 void observe_layout_replies(FrameMonitor& monitor,
                             const std::function<void(const pb::Layout&)>& observer) {
   const auto forward_layouts = [observer](auto&, const auto&, const auto& reply, auto&) {
-    if constexpr (requires { reply.lease(); }) {
+    if constexpr (requires { reply.lease().layouts(); }) {
       for (const pb::Layout& layout : reply.lease().layouts()) observer(layout);
     } else if (reply.has_layout()) {
       observer(reply.layout());

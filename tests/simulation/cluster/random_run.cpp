@@ -136,6 +136,8 @@ class RandomRun {
     cluster_.get_session_options().commits_by_age = are_clients_mounts;
     cluster_.get_session_options().marks_lost_writes = are_clients_mounts;
     cluster_.get_session_options().data_cache_bytes = are_clients_mounts ? 32 * kKiB : 0;
+    cluster_.get_session_options().caches_names = are_clients_mounts;
+    if (are_clients_mounts && seed % 2 == 0) workload_.enable_trees();
     recorder_.marks_lost_writes = are_clients_mounts;
     recorder_.draw_publication_delay = [this] {
       return random_.draw_duration({0s, random_.draw_value<Duration>({0s, 10us, 1ms, 80ms})});
@@ -311,6 +313,8 @@ class RandomRun {
       *request.mutable_location() = client::make_location(path);
       RETURN_IF_ERROR(simulator_.run_task(get_first_client().get_session()->call(request)));
     }
+    RETURN_IF_ERROR(
+        simulator_.run_task(workload_.get_trees().remove_files(*get_first_client().get_session())));
     for (const auto& machine : cluster_.get_client_machines()) {
       RETURN_IF_ERROR(simulator_.run_task(machine->get_session()->disconnect()));
       machine->crash_process();

@@ -80,6 +80,10 @@ Task<> Workload::run_application(ClientMachine& machine) {
   for (uint64_t count = random_.draw_value({1, 1, 2, 2, 5}); count > 0; --count) {
     machine.spawn_task(run_file_calls(machine.get_node(), session));
   }
+  if (has_trees_) {
+    machine.spawn_task(trees_.run_changes(machine.get_node(), session.session));
+    machine.spawn_task(trees_.run_lookups(machine.get_node(), session.session));
+  }
   co_await run_namespace_calls(machine.get_node(), session);
 }
 

@@ -4,6 +4,7 @@
 #include "simulation/cluster/cluster.h"
 #include "simulation/cluster/recorded_file.h"
 #include "simulation/cluster/regular_writes.h"
+#include "simulation/cluster/tree_workload.h"
 
 namespace leasefs::simulation {
 
@@ -42,11 +43,15 @@ class Workload {
 
   // Starts the tasks of one client process. They end after stop_applications().
   Task<> run_application(ClientMachine& machine);
+  // Adds those of TreeWorkload to later applications.
+  void enable_trees() { has_trees_ = true; }
   void stop_applications() { is_stopping_ = true; }
   // Locks, writes, appends, reads and commits on every path.
   Task<Status> exercise_files(ClientMachine& machine);
   // Reads parts of each file, which may be incomplete, and then clears its mark.
   Task<Status> accept_losses(Cluster& cluster);
+
+  TreeWorkload& get_trees() { return trees_; }
 
   std::string draw_path();
   ByteRange draw_range();
@@ -71,7 +76,11 @@ class Workload {
   WorkloadOptions options_;
   RegularWrites regular_writes_{random_, options_.max_offset};
   bool is_stopping_ = false;
+  bool has_trees_ = false;
   bool has_set_erasure_coding_ = false;
+  TreeWorkload trees_{
+      random_, report_, is_stopping_,
+      [this](const Node& node, const Status& status) { check_outcome(node, status); }};
 };
 
 // Returns a request that opens `path` for reading, and creates it if it is missing.

@@ -6,6 +6,7 @@
 namespace leasefs::simulation {
 namespace {
 
+using metadata::CacheLeases;
 using metadata::DirectoryLeases;
 
 constexpr const char* kFilePath = "directory/file";
@@ -36,15 +37,46 @@ class DirectoryLeaseScenario : public ReaderScenario {
     }
     return text;
   }
+  // A lookup may also start to prefetch a listing, for which it does not wait.
   bool is_cached(const std::string& path) {
-    const UncachedCallCounter counter(cluster.get_monitor());
+    const auto count = std::make_shared<size_t>();
+    cluster.get_monitor().observe_requests<pb::StatPath>(
+        [count](const auto&, const auto&) { ++*count; });
     describe_path(path);
-    return counter.get_count() == 0;
+    return *count == 0;
   }
   void lease_file() {
     simulator.run_for(2 * DirectoryLeases::kMinUnchangedDuration);
     describe_path(kFilePath);
     ASSERT_TRUE(is_cached(kFilePath));
+  }
+  std::string list_directory(const std::string& path, bool needs_lease = true) {
+    pb::ReadDirectory::Request request;
+    request.mutable_location()->set_base_id(
+        run_task(start_stat(path, needs_lease)).value().steps().rbegin()->file_id());
+    request.set_needs_lease(needs_lease);
+    const auto reply = run_task(reader->machine.get_session()->call(request)).value();
+    std::string text;
+    for (const pb::DirectoryEntry& entry : reply.entries()) text += entry.name() + " ";
+    return text;
+  }
+  void lease_listing() {
+    lease_file();
+    list_directory("directory");
+    ASSERT_TRUE(is_cached("directory/absent"));
+  }
+  void make_directory(const std::string& path) {
+    pb::MakeNode::Request request;
+    request.mutable_location()->set_path(path);
+    request.set_mode(S_IFDIR | 0755);
+    ASSERT_THAT(run_task(writer->call(request)), is_ok());
+  }
+  // Returns the count of the callbacks from now on.
+  std::shared_ptr<size_t> count_revocations() {
+    auto count = std::make_shared<size_t>();
+    cluster.get_monitor().observe_requests<pb::RevokeCache>(
+        [count](const auto&, const auto&) { ++*count; });
+    return count;
   }
   void change_attributes(const std::string& path, pb::SetAttributes::Request request) {
     request.mutable_location()->set_path(path);
@@ -95,10 +127,10 @@ TEST_F(DirectoryLeaseScenario, UnreachableHolderSeesEachChange) {
   for (const auto& change : list_changes()) {
     lease_file();
     const std::string previous = describe_path(kFilePath);
-    hold_frames<pb::RevokeView>(*reader, rpc::FrameKind::kRequest);
+    hold_frames<pb::RevokeCache>(*reader, rpc::FrameKind::kRequest);
     const SimulatedTime start_time = simulator.get_time();
     change();
-    EXPECT_LT(simulator.get_time() - start_time, 3 * DirectoryLeases::kDuration);
+    EXPECT_LT(simulator.get_time() - start_time, CacheLeases::kDuration + 300ms);
     const std::string current = describe_path(kFilePath);
     EXPECT_NE(current, previous);
     EXPECT_EQ(current, describe_path(kFilePath, false));
@@ -109,8 +141,8 @@ TEST_F(DirectoryLeaseScenario, UnreachableHolderSeesEachChange) {
 TEST_F(DirectoryLeaseScenario, HolderSeesEachChangeFromDuringItsClockStop) {
   for (const auto& change : list_changes()) {
     lease_file();
-    hold_frames<pb::RevokeView>(*reader, rpc::FrameKind::kRequest);
-    reader->machine.get_node().stop_clock(1s);
+    hold_frames<pb::RevokeCache>(*reader, rpc::FrameKind::kRequest);
+    reader->machine.get_node().stop_clock(2 * CacheLeases::kDuration);
     change();
     const std::string current = describe_path(kFilePath);
     EXPECT_EQ(current, describe_path(kFilePath, false));
@@ -123,8 +155,8 @@ TEST_F(DirectoryLeaseScenario, StatByIdSeesACommitFromDuringAClockStop) {
   pb::Stat::Request request;
   request.mutable_location()->set_base_id(
       run_task(start_stat(kFilePath, true)).value().steps(2).file_id());
-  hold_frames<pb::RevokeView>(*reader, rpc::FrameKind::kRequest);
-  reader->machine.get_node().stop_clock(1s);
+  hold_frames<pb::RevokeCache>(*reader, rpc::FrameKind::kRequest);
+  reader->machine.get_node().stop_clock(2 * CacheLeases::kDuration);
   write_file(kFilePath, "longer");
   EXPECT_EQ(run_task(reader->machine.get_session()->call(request)).value().attributes().size(), 6);
   release_frames();
@@ -135,7 +167,7 @@ TEST_F(DirectoryLeaseScenario, ReachableHolderSeesEachChangeWithoutDelayingIt) {
     lease_file();
     const SimulatedTime start_time = simulator.get_time();
     change();
-    EXPECT_LT(simulator.get_time() - start_time, DirectoryLeases::kDuration / 2);
+    EXPECT_LT(simulator.get_time() - start_time, 50ms);
     EXPECT_EQ(describe_path(kFilePath), describe_path(kFilePath, false));
   }
 }
@@ -143,9 +175,7 @@ TEST_F(DirectoryLeaseScenario, ReachableHolderSeesEachChangeWithoutDelayingIt) {
 TEST_F(DirectoryLeaseScenario, OneRequestRenewsAListingUnlessAnEntryHasChanged) {
   write_file("directory/other", "data");
   lease_file();
-  pb::ReadDirectory::Request request;
-  request.mutable_location()->set_path("directory");
-  ASSERT_THAT(run_task(reader->machine.get_session()->call(request)), is_ok());
+  list_directory("directory");
   EXPECT_TRUE(is_cached("directory/other"));
   lease_file();
   EXPECT_TRUE(is_cached("directory/other"));
@@ -168,7 +198,7 @@ TEST_F(DirectoryLeaseScenario, CheckpointRevokesNoLease) {
   }
   lease_file();
   size_t revocation_count = 0;
-  cluster.get_monitor().observe_requests<pb::RevokeView>(
+  cluster.get_monitor().observe_requests<pb::RevokeCache>(
       [&](const auto&, const auto&) { ++revocation_count; });
   describe_path("directory/old");
   describe_path("directory/older");
@@ -179,6 +209,105 @@ TEST_F(DirectoryLeaseScenario, CheckpointRevokesNoLease) {
   rename_entry("directory/new", "directory/old");
   remove_file("directory/older");
   EXPECT_EQ(revocation_count, 0);
+}
+
+TEST_F(DirectoryLeaseScenario, UnreachableHolderOfAListingSeesEachNewAndRemovedName) {
+  const std::vector<std::function<void()>> changes = {
+      [this] { write_file("directory/new", "data"); },
+      [this] { rename_entry("directory/new", "outside"); },
+      [this] { rename_entry("outside", "directory/new"); },
+      [this] { remove_file("directory/new"); },
+      [this] {
+        pb::Link::Request request;
+        write_file("outside", "data");
+        request.mutable_source()->set_path("outside");
+        request.mutable_target()->set_path("directory/link");
+        ASSERT_THAT(run_task(writer->call(request)), is_ok());
+      },
+      [this] { make_directory("directory/new"); }};
+  for (const auto& change : changes) {
+    lease_listing();
+    const std::string previous = list_directory("directory");
+    hold_frames<pb::RevokeCache>(*reader, rpc::FrameKind::kRequest);
+    change();
+    EXPECT_EQ(describe_path("directory/new"), describe_path("directory/new", false));
+    const std::string current = list_directory("directory");
+    EXPECT_NE(current, previous);
+    EXPECT_EQ(current, list_directory("directory", false));
+    release_frames();
+  }
+}
+
+TEST_F(DirectoryLeaseScenario, IdleHolderGetsNoCallbackAndSeesTheChange) {
+  lease_listing();
+  simulator.run_for(2 * CacheLeases::kDuration);
+  const auto revocation_count = count_revocations();
+  write_file("directory/new", "data");
+  EXPECT_EQ(*revocation_count, 0);
+  EXPECT_TRUE(is_cached(kFilePath));
+  EXPECT_EQ(list_directory("directory"), "file new ");
+}
+
+TEST_F(DirectoryLeaseScenario, IdleHolderSeesMoreChangesThanTheServerRemembers) {
+  std::vector<std::string> paths;
+  while (paths.size() <= CacheLeases::kMaxRevocationCount + 1) {
+    const std::string directory = std::to_string(paths.size());
+    make_directory(directory);
+    write_file(paths.emplace_back(directory + "/file"), "data");
+  }
+  lease_file();
+  for (const std::string& path : paths) describe_path(path);
+  simulator.run_for(2 * CacheLeases::kDuration);
+  for (const std::string& path : paths) remove_file(path);
+  for (const std::string& path : paths) EXPECT_EQ(describe_path(path), describe_path(path, false));
+}
+
+TEST_F(DirectoryLeaseScenario, ReplyThatARevocationHasOvertakenIsNotCached) {
+  write_file("directory/other", "data");
+  lease_file();
+  hold_frames<pb::StatPath>(*reader, rpc::FrameKind::kReply);
+  TaskScope scope;
+  scope.spawn([](Task<Result<pb::StatPath::Reply>> lookup) -> Task<> {
+    std::ignore = co_await lookup;
+  }(start_stat("directory/other", true)));
+  simulator.run_for(50ms);
+  remove_file("directory/other");
+  release_frames();
+  simulator.run_for(50ms);
+  EXPECT_EQ(describe_path("directory/other"), describe_path("directory/other", false));
+}
+
+TEST_F(DirectoryLeaseScenario, ListedDirectoryOfCheckpointsRevokesNoLease) {
+  write_file("directory/old", "header");
+  pb::SetAttributes::Request request;
+  request.set_size(DirectoryLeases::kMinCheckpointSize);
+  change_attributes("directory/old", request);
+  make_directory("empty");
+  lease_file();
+  const auto revocation_count = count_revocations();
+  list_directory("directory");
+  list_directory("empty");
+  write_file("directory/new", "header");
+  write_file("empty/new", "header");
+  rename_entry("directory/new", "directory/old");
+  EXPECT_EQ(*revocation_count, 0);
+}
+
+TEST_F(DirectoryLeaseScenario, WalkOfATreeFetchesSeveralDirectoriesPerRequest) {
+  constexpr size_t kDirectoryCount = 40;
+  for (size_t index = 0; index < kDirectoryCount; ++index) {
+    make_directory(fmt::format("directory/{}", index));
+    write_file(fmt::format("directory/{}/file", index), "data");
+  }
+  lease_file();
+  const UncachedCallCounter counter(cluster.get_monitor());
+  list_directory("");
+  list_directory("directory");
+  for (size_t index = 0; index < kDirectoryCount; ++index) {
+    EXPECT_EQ(list_directory(fmt::format("directory/{}", index)), "file ");
+    describe_path(fmt::format("directory/{}/file", index));
+  }
+  EXPECT_LE(counter.get_count(), 4);
 }
 
 TEST_F(DirectoryLeaseScenario, RepeatedOpenNeedsOnlyProbesUntilTheFileChanges) {

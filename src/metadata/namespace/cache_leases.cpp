@@ -1,0 +1,112 @@
+#include "metadata/namespace/cache_leases.h"
+
+namespace leasefs::metadata {
+namespace {
+
+constexpr Duration kCacheCallbackRetryDelay = 10ms;
+constexpr SizeLimit kRevocationCountLimit{"cache_revocations", CacheLeases::kMaxRevocationCount, 2};
+
+}  // namespace
+
+Result<pb::RenewCache::Reply> CacheLeases::renew_lease(const Caller& caller,
+                                                       const pb::RenewCache::Request& request) {
+  if (request.term() == term_.number) {
+    acknowledge_revocations(caller.client_id, request.generation(), request.revocation_count());
+  }
+  pb::RenewCache::Reply reply;
+  if (can_grant()) grant_lease(caller, *reply.mutable_lease());
+  return reply;
+}
+
+void CacheLeases::grant_lease(const Caller& caller, pb::CacheLease& lease) {
+  Holder& holder = holders_[caller.client_id];
+  const bool is_restricted = caller.is_confined() || caller.is_root_squashed;
+  if (std::exchange(holder.is_restricted, is_restricted) != is_restricted ||
+      holder.generation == 0) {
+    start_generation(holder);
+  }
+  const ClusterTime start_time = term_.get_time();
+  const Duration duration = get_duration();
+  holder.expiry = std::max(holder.expiry, term_.runtime.get_time() + duration);
+  encode_holder(caller.client_id, holder, lease);
+  lease.set_duration_ns(duration.count());
+  lease.set_expiry(start_time + duration.count());
+}
+
+void CacheLeases::add_revocation(ClientId client_id, const pb::CacheLease::Revocation& revocation) {
+  Holder* holder = find_value(holders_, client_id);
+  if (holder == nullptr) return;
+  if (holder->revocations.size() >= term_.runtime.get_size_limit(kRevocationCountLimit)) {
+    return start_generation(*holder);
+  }
+  holder->revocations.push_back(revocation);
+  ++holder->revocation_count;
+}
+
+// A client without a record has disconnected.
+bool CacheLeases::has_valid_lease(ClientId client_id) const {
+  const Holder* holder = find_value(holders_, client_id);
+  return holder != nullptr && term_.runtime.get_time() < holder->expiry &&
+         term_.state.find_client(client_id) != nullptr;
+}
+
+Task<Status> CacheLeases::deliver_revocations(ClientId client_id) {
+  if (!has_valid_lease(client_id)) co_return Status();
+  const LocalTime expiry = holders_.at(client_id).expiry;
+  pb::RevokeCache::Request request;
+  encode_holder(client_id, holders_.at(client_id), *request.mutable_lease());
+  while (has_valid_lease(client_id)) {
+    const Duration remaining = expiry - term_.runtime.get_time();
+    if (remaining <= 0s) break;
+    const rpc::ChannelPointer channel = sessions_.find_channel(client_id);
+    if (channel && co_await channel->call<pb::RevokeCache>(request, remaining)) {
+      acknowledge_revocations(client_id, request.lease().generation(),
+                              request.lease().revocation_count());
+      break;
+    }
+    co_await sleep_for(term_.runtime, kCacheCallbackRetryDelay);
+  }
+  co_return Status();
+}
+
+Task<> CacheLeases::end_all_leases() {
+  for (auto& [client_id, holder] : holders_) start_generation(holder);
+  co_await sleep_for(term_.runtime, kDuration + get_max_drift(kDuration));
+}
+
+void CacheLeases::remove_ended_clients() {
+  absl::erase_if(
+      holders_, [&](const auto& entry) { return term_.state.find_client(entry.first) == nullptr; });
+}
+
+Duration CacheLeases::get_duration() const {
+  return std::min(kDuration, term_.get_leader_lease_end() - term_.runtime.get_time());
+}
+
+void CacheLeases::start_generation(Holder& holder) {
+  holder.generation = ++last_generation_;
+  holder.revocation_count = 0;
+  holder.revocations.clear();
+}
+
+void CacheLeases::encode_holder(ClientId client_id, const Holder& holder,
+                                pb::CacheLease& lease) const {
+  lease.set_client_id(client_id);
+  lease.set_term(term_.number);
+  lease.set_generation(holder.generation);
+  lease.set_is_restricted(holder.is_restricted);
+  lease.set_revocation_count(holder.revocation_count);
+  lease.mutable_revocations()->Assign(holder.revocations.begin(), holder.revocations.end());
+}
+
+void CacheLeases::acknowledge_revocations(ClientId client_id, uint64_t generation, uint64_t count) {
+  Holder* holder = find_value(holders_, client_id);
+  if (holder == nullptr || holder->generation != generation || count > holder->revocation_count) {
+    return;
+  }
+  auto& revocations = holder->revocations;
+  const uint64_t kept_count = std::min(holder->revocation_count - count, revocations.size());
+  revocations.erase(revocations.begin(), revocations.end() - static_cast<ptrdiff_t>(kept_count));
+}
+
+}  // namespace leasefs::metadata
