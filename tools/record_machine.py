@@ -57,7 +57,8 @@ def read_histograms(address: str) -> dict[str, float]:
         with urllib.request.urlopen(f"http://{address}/metrics", timeout=1) as response:
             lines = response.read().decode().splitlines()
         return {line.split()[0]: float(line.split()[1])
-                for line in lines if "_duration_seconds_bucket{" in line}
+                for line in lines
+                if "_duration_seconds_bucket{" in line or line.startswith("leasefs_write_wait")}
     return {}
 
 

@@ -75,7 +75,11 @@ Metrics::Metrics(prometheus::Registry& registry)
       client_activity(registry, "client", "client"),
       // Prometheus itself sets the label "job".
       job_activity(registry, "job", "job_id"),
-      user_activity(registry, "user", "user_id") {}
+      user_activity(registry, "user", "user_id"),
+      write_waits(kActivityFactory.add_counter_family(registry, "write_waits",
+                                                      "Waits of the write calls of all clients")),
+      write_wait_seconds(kActivityFactory.add_counter_family(registry, "write_wait_seconds",
+                                                             "Time in those waits")) {}
 
 prometheus::Histogram& Metrics::get_request_histogram(const std::string& method_name) {
   return request_durations.Add(

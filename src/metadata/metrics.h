@@ -77,6 +77,8 @@ struct Metrics {
   ActivityFamilies client_activity;
   ActivityFamilies job_activity;
   ActivityFamilies user_activity;
+  prometheus::Family<prometheus::Counter>& write_waits;  // Both have the label "reason".
+  prometheus::Family<prometheus::Counter>& write_wait_seconds;
 };
 
 }  // namespace leasefs::metadata

@@ -15,6 +15,7 @@
 #include "client/session/wait_log.h"
 #include "client/write/pattern_cache.h"
 #include "client/write/stamp_clock.h"
+#include "client/write/write_wait_recorder.h"
 #include "common/shared_query.h"
 
 namespace leasefs::client {
@@ -41,6 +42,7 @@ class Lease {
   [[nodiscard]] bool is_expired() const { return is_expired_; }
   [[nodiscard]] Duration get_duration() const { return duration_; }
   [[nodiscard]] const SessionOptions& get_options() const { return options_; }
+  WriteWaitRecorder& get_write_waits() { return write_waits_; }
   WaitLog& get_wait_log() { return wait_log_; }
   StampClock& get_clock() { return clock_; }
   PatternCache& get_pattern_cache() { return pattern_cache_; }
@@ -164,8 +166,10 @@ class Lease {
   template <typename M>
   typename M::Request make_reporting_request() {
     typename M::Request request;
-    if (auto report = callbacks_.take_activity_report())
+    if (auto report = callbacks_.take_activity_report()) {
+      write_waits_.move_totals(*report);
       *request.mutable_activity() = std::move(*report);
+    }
     return request;
   }
   void fill_context(pb::RequestContext& context, uint64_t request_id) const;
@@ -195,6 +199,7 @@ class Lease {
   SpaceGrantTable space_grants_;
   ExtentCache data_cache_{options_.data_cache_bytes};
   NameCache name_cache_{runtime_};
+  WriteWaitRecorder write_waits_{runtime_};
   WaitLog wait_log_{runtime_};
   WaitLog metadata_wait_log_{runtime_};  // Thousands of retried batches must not hide its line.
   rpc::MetadataLink link_;

@@ -90,6 +90,8 @@ enum class CommitTiming {
   kImmediate,
   // May first wait for the file's other descriptors to stop writing, so that they share the commit.
   kWithOtherDescriptors,
+  // Immediate, for an fsync on a mount, during which the kernel blocks the file's write calls.
+  kBlockingWrites,
 };
 
 // One descriptor. The writable ones of a file normally share a layout and its transactions. Calls

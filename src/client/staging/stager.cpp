@@ -54,7 +54,9 @@ Task<std::shared_ptr<StagingBuffer>> Stager::authorize_buffer(WriteStream& strea
     if (length > leasefs_get_max_record_length(buffer->get_ring_size())) co_return nullptr;
     // A revocation drains without room, so only a new authorization can bound the memory.
     if ((!rule_ || !buffer->will_have_room(length)) && !write_buffer_.has_room()) {
+      const LocalTime start_time = layout_.get_runtime().get_time();
       co_await write_buffer_.wait_for_room(kRoomWaitTimeout);
+      layout_.get_lease()->get_write_waits().record_wait_since(pb::WAIT_BUFFER, start_time);
     } else if (!buffer->will_have_room(length)) {
       // Only a caller that has overwritten the ring can still lack room after a revocation.
       drain_buffers(/*ends_authorization=*/false);

@@ -123,6 +123,10 @@ DrainStamps StampRule::assign_stamps(std::span<StagedRecord> records) {
   // Only waits keep the clock probed. Leased calls wait once drift has used up their margin.
   clock.account_for_wait(now, Duration(ordinary_wait_.delay), call_count - leased_call_count);
   clock.account_for_wait(now, Duration(leased_wait_.delay), leased_call_count);
+  WriteWaitRecorder& waits = layout_->get_lease()->get_write_waits();
+  waits.record_waits(pb::WAIT_ORDERING, Duration(ordinary_wait_.delay),
+                     call_count - leased_call_count);
+  waits.record_waits(pb::WAIT_LEASED_ORDERING, Duration(leased_wait_.delay), leased_call_count);
 
   const ClusterTime return_stamp =
       std::max(last_leased, last_ordinary == 0 ? 0 : last_ordinary + file_margin_);

@@ -134,7 +134,12 @@ Task<Status> Writer::run_call(WriteCall& call) {
   call.stream.begin_call();
   const absl::Cleanup on_exit = [&call] { call.stream.finish_call(); };
   while (!call.is_complete()) {
-    if (!try_admit_call(call)) CO_RETURN_IF_ERROR(co_await admit_call(call));
+    if (!try_admit_call(call)) {
+      const pb::WriteWaitReason reason = call.lacks_space ? pb::WAIT_SPACE : pb::WAIT_LAYOUT;
+      const LocalTime start_time = layout_.get_runtime().get_time();
+      CO_RETURN_IF_ERROR(co_await admit_call(call));
+      get_waits().record_wait_since(reason, start_time);
+    }
     // After a split, the rest of the call may follow another program's truncate.
     const bool has_begun = call.piece_index > 0 || call.piece_offset > 0;
     CO_RETURN_IF_ERROR(check_precondition(co_await get_precondition(), has_begun));
@@ -153,11 +158,14 @@ Task<Status> Writer::run_call(WriteCall& call) {
   call.space_charges.clear();
   if (!options_.relaxed_ordering && !layout_.is_only_writer()) {
     StampClock& clock = layout_.get_lease()->get_clock();
-    if (call.return_time == nullptr) {
-      co_await clock.wait_until_passed(call.return_stamp);
-    } else {
-      const Duration delay = clock.get_ordering_delay(call.return_stamp);
+    const Duration delay = clock.get_ordering_delay(call.return_stamp);
+    get_waits().record_waits(call.has_stamp_lease ? pb::WAIT_LEASED_ORDERING : pb::WAIT_ORDERING,
+                             delay);
+    if (call.return_time != nullptr) {
       *call.return_time = layout_.get_runtime().get_time() + delay;
+    } else if (delay > 0s) {
+      co_await sleep_for(layout_.get_runtime(), delay);
+      co_await clock.wait_until_passed(call.return_stamp);
     }
   }
   // A commit may have included this call before the layout ended.
@@ -304,7 +312,11 @@ Task<> Writer::buffer_pieces(WriteCall& call) {
     if (scheduler_) scheduler_->record_write();
     if (call.is_complete()) co_return;
     if (!split_time) split_time = runtime.get_time() + kMinTimeBeforeSplit;
-    if (!buffer_.has_room()) co_await buffer_.wait_for_room(kMinTimeBeforeSplit);
+    if (!buffer_.has_room()) {
+      const LocalTime start_time = runtime.get_time();
+      co_await buffer_.wait_for_room(kMinTimeBeforeSplit);
+      get_waits().record_wait_since(pb::WAIT_BUFFER, start_time);
+    }
     if (!layout_.get_status() || (urgent_commit_count_ > 0 && call.appended_piece == nullptr &&
                                   runtime.get_time() >= *split_time)) {
       co_return;

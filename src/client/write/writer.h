@@ -146,6 +146,7 @@ class Writer final : private Stager::Target {
   Task<Status> close_clean_layout();
   Task<> commit_in_background();
   void commit_for_space(Callback on_end);
+  WriteWaitRecorder& get_waits() { return layout_.get_lease()->get_write_waits(); }
   [[nodiscard]] bool is_busy() const;
   [[nodiscard]] bool may_wait_for_space() const;
   [[nodiscard]] bool must_append_yield() const;

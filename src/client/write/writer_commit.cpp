@@ -60,7 +60,12 @@ Task<Status> Writer::commit_stream(WriteStream& stream, CommitTiming timing) {
       return number < open_->number || !layout_.get_status();
     });
   }
-  co_return co_await commit_transactions(number, CommitMode::kNormal);
+  const bool is_blocked = timing == CommitTiming::kBlockingWrites &&
+                          has_uncommitted_writes(stream) && has_foreign_writes(stream);
+  const LocalTime start_time = layout_.get_runtime().get_time();
+  const Status status = co_await commit_transactions(number, CommitMode::kNormal);
+  if (is_blocked) get_waits().record_wait_since(pb::WAIT_FSYNC, start_time);
+  co_return status;
 }
 
 // All callers that wait while one commit runs share the next one.

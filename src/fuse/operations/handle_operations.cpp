@@ -251,7 +251,8 @@ Status sync_file(const Request& request, fuse_ino_t /*inode*/, int /*is_data_onl
   RETURN_IF_ERROR(report_stores(request, handle));
   // The kernel sends one fsync at a time for an inode and blocks its writes meanwhile. Committing
   // every handle now leaves nothing to do for the calls that are queued behind this one.
-  flush_handles(request, request.get_file_system().open_files.list_handles(handle.file_id));
+  flush_handles(request, request.get_file_system().open_files.list_handles(handle.file_id),
+                client::CommitTiming::kBlockingWrites);
   RETURN_IF_ERROR(request.run_task(sync_handle(handle)));
   return request.reply_status(report_refused_writes(request, handle));
 }

@@ -2,8 +2,10 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace leasefs::metadata {
 namespace {
@@ -23,6 +25,19 @@ void add_rates(const pb::CallTotals& calls, Duration interval, pb::GetActivity::
   sum.set_bytes_per_second(sum.bytes_per_second() + get_rate(calls.byte_count()));
   sum.set_concurrency(sum.concurrency() + get_rate(calls.duration_ns()) / std::nano::den);
   sum.set_max_duration_ns(std::max(sum.max_duration_ns(), calls.max_duration_ns()));
+}
+
+void add_write_waits(const pb::ActivityReport& report, Metrics& metrics) {
+  for (const pb::WriteWaitTotals& totals :
+       report.write_waits() | std::views::take(pb::WriteWaitReason_ARRAYSIZE)) {
+    if (!pb::WriteWaitReason_IsValid(totals.reason())) continue;
+    const prometheus::Labels labels{
+        {"reason", absl::AsciiStrToLower(
+                       absl::StripPrefix(pb::WriteWaitReason_Name(totals.reason()), "WAIT_"))}};
+    metrics.write_waits.Add(labels).Increment(static_cast<double>(totals.wait_count()));
+    metrics.write_wait_seconds.Add(labels).Increment(static_cast<double>(totals.duration_ns()) /
+                                                     std::nano::den);
+  }
 }
 
 }  // namespace
@@ -52,6 +67,7 @@ void ActivityService::add_report(const Caller& caller, const pb::ActivityReport&
       std::max(Duration(report.interval_ns()), is_final ? renewal_interval : Duration(1ms));
   latest.expiry_time = now + (is_final ? renewal_interval : term_.options.lease);
   latest.entries.clear();
+  add_write_waits(report, term_.metrics);
 
   const std::string& client_name = term_.state.clients.at(caller.client_id).identity.name();
   const std::string host_name = make_printable(client_name.substr(0, client_name.rfind(':')));
