@@ -23,7 +23,8 @@ _Static_assert(sizeof(off_t) == sizeof(long), "the *64 functions must equal the 
 // clang-format off
 #define FOR_EACH_FUNCTION(apply) \
   apply(write) apply(writev) apply(pwrite) apply(pwritev) apply(pwritev2) apply(mmap) \
-  apply(copy_file_range) apply(sendfile) apply(splice) apply(statx) apply(ioctl) apply(fcntl)
+  apply(copy_file_range) apply(sendfile) apply(splice) apply(statx) apply(ioctl) apply(fcntl) \
+  apply(fsync) apply(fdatasync)
 // clang-format on
 
 // Null until initialize_library(). An allocator may call earlier, and dlsym() may allocate.
@@ -82,6 +83,18 @@ EXPORT ssize_t pwritev2(int descriptor, const struct iovec* buffers, int count, 
   return try_staged_write(&call, &result)
              ? result
              : next_pwritev2(descriptor, buffers, count, offset, flags);
+}
+
+EXPORT int fsync(int descriptor) {
+  if (next_fsync == NULL) return (int)syscall(SYS_fsync, descriptor);
+  int result = 0;
+  return try_staged_sync(descriptor, &result) ? result : next_fsync(descriptor);
+}
+
+EXPORT int fdatasync(int descriptor) {
+  if (next_fdatasync == NULL) return (int)syscall(SYS_fdatasync, descriptor);
+  int result = 0;
+  return try_staged_sync(descriptor, &result) ? result : next_fdatasync(descriptor);
 }
 
 // The remaining calls use the kernel's cached size, without a request to the mount.

@@ -11,7 +11,7 @@
 #define LEASEFS_INTERCEPT_LIBRARY_NAME "libleasefs_intercept.so"
 
 // Raise it with each change of this file or of staging_format.h.
-enum { LEASEFS_INTERCEPT_VERSION = 1 };
+enum { LEASEFS_INTERCEPT_VERSION = 2 };
 
 // Of a staged write. For longer ones, the request costs less than a second copy.
 enum { LEASEFS_INTERCEPT_MAX_LENGTH = 256 * 1024 };
@@ -32,6 +32,8 @@ enum leasefs_intercept_operation {
   // The same for mmap(). Page faults use that size later, so no region extends the file until its
   // last close.
   LEASEFS_INTERCEPT_PREPARE_MAPPING,
+  // Has the effect and the errors of fsync(), unless it fails with EAGAIN.
+  LEASEFS_INTERCEPT_SYNC,
 };
 
 // Errors: ENOENT if the region has ended, EAGAIN if the write needs its system call, ENOTTY from

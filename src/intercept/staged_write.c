@@ -232,6 +232,23 @@ static void restore_file_offset(const struct WriteState* state, ssize_t result) 
   if (offset >= 0 && offset != end - rest) move_file_offset(descriptor, rest);
 }
 
+bool try_staged_sync(int descriptor, int* result) {
+  const int saved_errno = errno;
+  struct OpenFile file;
+  struct Region* region = identify_file(descriptor, &file) ? acquire_region(&file, 1) : NULL;
+  int error_number = ENOTTY;
+  if (region != NULL) {
+    discard_region(region);  // Either request ends it.
+    pthread_testcancel();
+    struct leasefs_intercept_request request = {.operation = LEASEFS_INTERCEPT_SYNC};
+    error_number = send_request(descriptor, &request);
+  }
+  const bool has_ended = error_number != EAGAIN && error_number != ENOTTY;
+  *result = error_number == 0 ? 0 : -1;
+  errno = has_ended && error_number != 0 ? error_number : saved_errno;
+  return has_ended;
+}
+
 bool try_staged_write(const struct WriteCall* call, ssize_t* result) {
   int error_number = errno;
   struct WriteState state = {.call = call};

@@ -18,3 +18,5 @@ struct WriteCall {
 // Returns true if the call has ended with `result`, and with errno if that is -1. Otherwise it has
 // had no effect, errno is unchanged, and the caller must make the system call.
 bool try_staged_write(const struct WriteCall* call, ssize_t* result);
+// The same for fsync() and fdatasync() of a descriptor that has staged writes.
+bool try_staged_sync(int descriptor, int* result);

@@ -107,6 +107,14 @@ def test_read_of_a_staged_extension_takes_no_request(machines):
         assert count_requests(machines.cluster, execute_successfully, writer, line) == 0
 
 
+def test_fsync_commits_the_staged_writes_of_another_process(machines):
+    path = machines.paths[0] / "file"
+    with start_writer(path) as syncing_writer, start_writer(path) as writer:
+        execute_successfully(writer, "os.pwrite(descriptor, b'last', 100 << 20)")
+        execute_successfully(syncing_writer, "writer.write_series()", "os.fsync(descriptor)")
+        assert (machines.paths[1] / "file").stat().st_size == (100 << 20) + 4
+
+
 def test_process_that_overwrites_its_memory_loses_no_write_of_another(machines):
     """The faulty writer's own records may get any content, so the other's lie beyond them."""
     first_index = 2 * MAX_SERIES_LENGTH

@@ -211,7 +211,15 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
 
   Task<Status> flush(CommitTiming timing) override {
     CO_RETURN_IF_ERROR(check_open());
-    if (timing == CommitTiming::kWithOtherDescriptors &&
+    if (timing == CommitTiming::kAllDescriptors &&
+        std::ranges::any_of(file_->handles, [this](const Handle* handle) {
+          return handle->is_writable() && handle != cursor_->handle.get();
+        })) {
+      co_return make_error(ErrorCode::kWouldBlock, "file {} has another writable layout",
+                           get_file_id());
+    }
+    if ((timing == CommitTiming::kWithOtherDescriptors ||
+         timing == CommitTiming::kAllDescriptors) &&
         (has_uncommitted_writes(*cursor_) || cursor_->stream.get_last_transaction() > 0)) {
       session_.expect_other_closes(*cursor_->handle);
     }

@@ -92,6 +92,9 @@ enum class CommitTiming {
   kWithOtherDescriptors,
   // Immediate, for an fsync on a mount, during which the kernel blocks the file's write calls.
   kBlockingWrites,
+  // As kWithOtherDescriptors, and includes their writes. Fails with kWouldBlock if the file has
+  // another writable layout in this Session.
+  kAllDescriptors,
 };
 
 // One descriptor. The writable ones of a file normally share a layout and its transactions. Calls

@@ -53,8 +53,10 @@ Task<Status> Writer::commit(CommitMode mode) {
 
 Task<Status> Writer::commit_stream(WriteStream& stream, CommitTiming timing) {
   take_staged_writes();
-  const uint64_t number = stream.get_last_transaction();
-  if (timing == CommitTiming::kWithOtherDescriptors) {
+  const bool includes_all = timing == CommitTiming::kAllDescriptors;
+  const uint64_t number = includes_all ? open_->number - (has_unsealed_writes() ? 0 : 1)
+                                       : stream.get_last_transaction();
+  if (timing == CommitTiming::kWithOtherDescriptors || includes_all) {
     co_await streams_.wait_for_other_streams(stream, [&] {
       stager_.drain_if_possible();  // Shows which streams are still writing.
       return number < open_->number || !layout_.get_status();

@@ -212,6 +212,17 @@ Task<Status> authorize_region(FileSystem& file_system, FuseHandle& handle,
   co_return Status();
 }
 
+// Unlike an FSYNC, this request holds no inode lock, so it can wait for the other ranks. The system
+// call writes cached pages back, and reports a failed commit.
+Status sync_without_inode_lock(const Request& request, FuseHandle& handle) {
+  RETURN_IF_ERROR(check_handle_may_stage(handle));
+  return sync_descriptor(request, handle, [&]() -> Status {
+    const Status status =
+        request.run_task(handle.file->flush(client::CommitTiming::kAllDescriptors));
+    return status ? status : refuse_staging(status.error().message);
+  });
+}
+
 Status run_operation(const Request& request, FuseHandle& handle, InterceptRequest& message) {
   FileSystem& file_system = request.get_file_system();
   if (message.length > LEASEFS_INTERCEPT_MAX_LENGTH ||
@@ -240,6 +251,8 @@ Status run_operation(const Request& request, FuseHandle& handle, InterceptReques
       return update_outdated_size(request, handle);
     case LEASEFS_INTERCEPT_PREPARE_MAPPING:
       return stop_extensions(request, handle);
+    case LEASEFS_INTERCEPT_SYNC:
+      return sync_without_inode_lock(request, handle);
     default:
       return make_error(ErrorCode::kInvalidArgument, "unknown operation {}", message.operation);
   }

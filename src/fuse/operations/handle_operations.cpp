@@ -6,6 +6,7 @@
 #include <array>
 #include <thread>
 
+#include "common/machine_clock.h"
 #include "fuse/guards/unchecked_readers.h"
 #include "fuse/guards/unchecked_writers.h"
 #include "fuse/intercept/regions.h"
@@ -243,18 +244,33 @@ Task<Status> sync_handle(FuseHandle& handle) {
   co_return status ? loss : status;
 }
 
+// Commits every handle, which leaves nothing to do for the fsync() calls that the kernel has queued
+// behind this one.
+void commit_all_handles(const Request& request, FuseHandle& handle) {
+  const HandleList handles = request.get_file_system().open_files.list_handles(handle.file_id);
+  SyncGroup& group = handle.inode->sync_group;
+  const LocalTime start_time = read_machine_clock();
+  group.sync_end_time = LocalTime::max();
+  flush_handles(request, handles, client::CommitTiming::kBlockingWrites);
+  const LocalTime end_time = group.sync_end_time = read_machine_clock();
+  const uint64_t write_count = handle.write_progress.write_count.exchange(0);
+  const auto was_blocked = [&](const auto& other) {
+    const WriteProgress& progress = other->write_progress;
+    return progress.write_count > 0 && progress.write_count != write_count &&
+           progress.reply_time.load() > start_time - (end_time - start_time);
+  };
+  if (std::ranges::any_of(handles, was_blocked)) {
+    group.record_sync(handle.write_progress, write_count, start_time, end_time);
+  }
+}
+
 Status sync_file(const Request& request, fuse_ino_t /*inode*/, int /*is_data_only*/,
                  fuse_file_info* info) {
   FuseHandle& handle = get_handle(info);
-  handle.inode->append_tracker.end_call();
-  end_handle_regions(request.get_file_system(), handle);
-  RETURN_IF_ERROR(report_stores(request, handle));
-  // The kernel sends one fsync at a time for an inode and blocks its writes meanwhile. Committing
-  // every handle now leaves nothing to do for the calls that are queued behind this one.
-  flush_handles(request, request.get_file_system().open_files.list_handles(handle.file_id),
-                client::CommitTiming::kBlockingWrites);
-  RETURN_IF_ERROR(request.run_task(sync_handle(handle)));
-  return request.reply_status(report_refused_writes(request, handle));
+  return request.reply_status(sync_descriptor(request, handle, [&] {
+    commit_all_handles(request, handle);
+    return Status();
+  }));
 }
 
 // The kernel sends this request after the last close(), and does not wait for the reply.
@@ -272,6 +288,16 @@ Task<Status> flush_if_open(FuseHandle& handle, client::CommitTiming timing) {
   const std::shared_ptr<client::File> file = handle.file;
   const Status status = file ? co_await file->flush(timing) : Status();
   co_return has_error(status, ErrorCode::kBadHandle) ? Status() : status;
+}
+
+Status sync_descriptor(const Request& request, FuseHandle& handle,
+                       absl::FunctionRef<Status()> commit_handles) {
+  handle.inode->append_tracker.end_call();
+  end_handle_regions(request.get_file_system(), handle);
+  RETURN_IF_ERROR(report_stores(request, handle));
+  RETURN_IF_ERROR(commit_handles());
+  RETURN_IF_ERROR(request.run_task(sync_handle(handle)));
+  return report_refused_writes(request, handle);
 }
 
 void flush_handles(const Request& request, const std::vector<std::shared_ptr<FuseHandle>>& handles,

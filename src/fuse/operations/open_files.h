@@ -14,6 +14,7 @@
 #include "fuse/mapping/last_page.h"
 #include "fuse/mapping/page_digests.h"
 #include "fuse/mapping/size_replies.h"
+#include "fuse/operations/sync_group.h"
 #include "fuse/process/descriptor_holders.h"
 #include "fuse/process/process_state.h"
 #include "fuse/size/append_tracker.h"
@@ -37,6 +38,7 @@ struct OpenInode {
   LastPage last_page;
   SizeReplies size_replies;
   RegionTable region_table;
+  SyncGroup sync_group;
   // Set once a handle that allows a writable shared mapping has been opened.
   std::atomic<bool> needs_page_digests = false;
   // Set once the kernel has read pages into its cache, for a mapping or for splice.
@@ -94,6 +96,7 @@ struct FuseHandle : std::enable_shared_from_this<FuseHandle> {
   // The same for a handle that may be mapped, by a reference that makes the mount busy.
   std::atomic<bool> holds_mount = false;
   DescriptorHolders descriptor_holders;  // Of a writable handle.
+  WriteProgress write_progress;
 
   std::atomic<bool> is_append = false;  // It was opened with O_APPEND.
   // Its process is known to have libleasefs_intercept.so.

@@ -27,6 +27,11 @@ uint64_t get_known_size(const Request& request, const FuseHandle& handle);
 // later change of the size or times. A failure is reported by the handle that made the writes.
 void commit_local_writes(const Request& request, FileId file_id);
 
+// The steps of fsync() around `commit_handles`, which commits the writes of the file's other
+// handles.
+Status sync_descriptor(const Request& request, FuseHandle& handle,
+                       absl::FunctionRef<Status()> commit_handles);
+
 // Commits `handles` in parallel. A failure is reported by the handle that made the writes.
 void flush_handles(const Request& request, const std::vector<std::shared_ptr<FuseHandle>>& handles,
                    client::CommitTiming timing = client::CommitTiming::kImmediate);

@@ -1,9 +1,11 @@
 // Requests that read and write file data. read() and write() bypass the page cache; only mappings
 // and splice use it.
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/hash/hash.h>
 #include <linux/falloc.h>
 
+#include "common/machine_clock.h"
 #include "fuse/guards/unchecked_readers.h"
 #include "fuse/guards/unchecked_writers.h"
 #include "fuse/operations/direct_write.h"
@@ -84,6 +86,38 @@ Status read_file(const Request& request, fuse_ino_t /*inode*/, size_t size, off_
   return status;
 }
 
+// See SyncGroup::ReplyTimeFinder. Such a process may still be writing an earlier file.
+LocalTime find_reply_time(OpenFiles& open_files, const OpenInode& inode, uint64_t write_count) {
+  const HandleList handles = open_files.list_all_handles();
+  absl::flat_hash_set<pid_t> process_ids;
+  for (const auto& handle : handles) {
+    if (handle->is_writable && handle->inode.get() == &inode &&
+        handle->write_progress.write_count < write_count) {
+      process_ids.insert(handle->opening_process_id);
+    }
+  }
+  LocalTime time = LocalTime::min();
+  for (const auto& handle : handles) {
+    if (!handle->is_writable || !process_ids.contains(handle->opening_process_id)) continue;
+    time = std::max(time, handle->write_progress.reply_time.load());
+    if (handle->inode.get() != &inode) {
+      time = std::max(time, handle->inode->sync_group.sync_end_time.load());
+    }
+  }
+  return time;
+}
+
+// Returns true if the reply should wait for the inode's SyncGroup. Call it before the kernel's size
+// includes the write: an extending one holds the inode lock exclusively.
+bool record_write_progress(FuseHandle& handle, const DirectWrite& write) {
+  const LocalTime now = read_machine_clock();
+  WriteProgress& progress = handle.write_progress;
+  progress.reply_time.store(std::max(now, write.reply_time), std::memory_order_relaxed);
+  ++progress.write_count;
+  return handle.inode->sync_group.is_sync_expected(progress, now) && !handle.is_append &&
+         !handle.inode->kernel_size.may_be_below(write.piece.offset + write.piece.bytes.size());
+}
+
 Status write_file(const Request& request, fuse_ino_t /*inode*/, const char* /*data*/, size_t size,
                   off_t offset, fuse_file_info* info) {
   FuseHandle& handle = get_handle(info);
@@ -98,10 +132,18 @@ Status write_file(const Request& request, fuse_ino_t /*inode*/, const char* /*da
   } else {
     write.piece.owner = buffer.get_payload_owner();
     Status status = request.get_file_system().lost_locks.check_thread(request.get_thread_id());
+    handle.write_progress.reply_time.store(LocalTime::max(), std::memory_order_relaxed);
     if (status) status = run_direct_write(request, handle, write);
+    const bool waits_for_ranks = record_write_progress(handle, write);
     if (!status) record_refused_write(request, handle, write, status.error());
     RETURN_IF_ERROR(status);
     if (!record_size_extension(request, handle, offset + size)) return {};
+    if (waits_for_ranks) {
+      announce_blocking();
+      handle.inode->sync_group.wait_for_other_ranks(handle.write_progress, [&](uint64_t count) {
+        return find_reply_time(request.get_file_system().open_files, *handle.inode, count);
+      });
+    }
   }
   request.get_file_system().request_loop->reply_write_at(request.get_raw(), size, write.reply_time);
   return {};

@@ -267,6 +267,22 @@ TEST_F(StagingScenario, CallersWaitWhileNoBatchIsAcknowledgedAlthoughTheSizeIsPo
   EXPECT_EQ(read_file().size(), offset + kRecordSize);
 }
 
+TEST_F(StagingScenario, CommitOfAllDescriptorsIncludesTheStagedWritesOfOthers) {
+  add_ranks(2);
+  start_staging(*ranks_[1]);
+  client::File& file = ranks_[0]->file->get_file();
+  ASSERT_THAT(run_task(file.flush(client::CommitTiming::kAllDescriptors)), is_ok());
+  EXPECT_EQ(ranks_[1]->file->get_file().get_uncommitted_end(), 0);
+  EXPECT_EQ(read_file(), content_);
+
+  const auto other_layout =
+      run_task(RecordedFile::open_file({recorder, *ranks_[0]->machine.get_session()},
+                                       make_open_request(kPath, true), {.relaxed_ordering = true}));
+  ASSERT_THAT(other_layout, is_ok());
+  EXPECT_THAT(run_task(file.flush(client::CommitTiming::kAllDescriptors)),
+              fails_with(ErrorCode::kWouldBlock));
+}
+
 TEST_F(StagingScenario, StagedWriteThatIsLostFailsItsDescriptor) {
   start_staging(*ranks_[0]);
   sync_ranks();
