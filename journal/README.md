@@ -14,6 +14,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [shared-writer](shared-writer.md) | The descriptors of one client and file share a layout and its commits, and identical calls share requests | 128 ranks send 13 to 23 requests per file, from 620 |
 | [staging-buffers](staging-buffers.md) | Callers fill rings under an authorization, which the logic revokes before it looks | Write calls take no lock |
 | [interception](interception.md) | A preloaded C library fills staging buffers, and asks the kernel what each descriptor is | Rows of 4 kB at 2.9 GB/s, from 0.8, or from 0.2 if they extend the file |
+| [write-waits](write-waits.md) | Count why write calls wait; the last write of a rank waits for the others, so that their `fsync` calls share a commit | 64 staggered ranks behind 50 ms: 1.8 s and 2 commits, from 8.2 s and 63 |
 | [cluster-time](cluster-time.md) | One clock per term, above a journaled ceiling | One mechanism for a cold start and a failover |
 | [epoch-fences](epoch-fences.md) | A fence is a new epoch, raised only on a conflict | No fence in a checkpoint, in place of 3.2 million |
 | [journaled-layouts](journaled-layouts.md) | Every layout is journaled | Reclaim is one CONNECT, and no loss is invisible; costs an append per open |
