@@ -233,3 +233,9 @@ Commits 6dcdf17 and 5817017 alternated three times on an idle virtual machine wi
 | 16 ranks on 4 mounts behind 200 us, grid, MiB/s: write | 502, 492, 413 | 551, 610, 505 |
 | Its read, **slower for an unknown reason** | 1,308, 1,367, 1,090 | 1,064, 1,144, 940 |
 | Reading the segments of 128 ranks | 3,809, 3,956, 3,301 | 3,410, 3,779, 2,994 |
+
+## The question after fences per stripe
+
+An epoch now repeats only the WRITEs of the stripes that move, ranks share the commit of their `fsync` calls, and mounts ask for space less often. Each was measured in the simulator
+or on one machine. Do short checkpoints of 4,000 mounts now send each byte only twice, do grids of 128 ranks fill the links, and what is the gain over the release, 071fcf7, when both alternate on the same
+machines? The uneven speeds and the scarce packets that caused these stalls exist only on separate machines.
