@@ -29,7 +29,13 @@ Task<Status> BackupReader::replay_journal(uint64_t minimum_index) {
   while (replayer_.get_position().index < minimum_index) {
     Result<size_t> entry_count = co_await replayer_.replay_entries(0s);
     if (has_error(entry_count, ErrorCode::kTrimmed)) {
+      const uint64_t missing_index = replayer_.get_position().index + 1;
       CO_RETURN_IF_ERROR(co_await replayer_.load_snapshot());
+      if (replayer_.get_position().index < missing_index) {
+        co_return make_error(ErrorCode::kCorrupt,
+                             "journal entry {} is missing, and the snapshot ends at entry {}",
+                             missing_index, replayer_.get_position().index);
+      }
     } else if (!entry_count) {
       co_return tl::unexpected(entry_count.error());
     } else if (*entry_count == 0) {
