@@ -27,6 +27,7 @@ void append_stripe_records(std::span<const StripeRecord> records, pb::StripeReco
   }
   message.set_stripe_unit(records.back().stripe_unit);
   message.set_stripe_count(records.back().stripe_count);
+  message.set_file_version(records.back().file_version);
 }
 
 Result<std::vector<StripeRecord>> decode_stripe_records(const pb::StripeRecords& message) {
@@ -47,7 +48,8 @@ Result<std::vector<StripeRecord>> decode_stripe_records(const pb::StripeRecords&
         {message.kinds(index), message.batch_counts(index), message.first_operands(index),
          message.second_operands(index), message.stripe_unit(),
          static_cast<uint16_t>(message.stripe_count()),
-         static_cast<uint16_t>(has_restore_numbers ? message.restore_numbers(index) : 0)});
+         static_cast<uint16_t>(has_restore_numbers ? message.restore_numbers(index) : 0),
+         message.file_version()});
   }
   return records;
 }

@@ -28,6 +28,9 @@ struct StripeRecord {
   // The number of the last restore of the metadata, or 0 if the file was created after it. Two
   // replicas of a stripe with equal versions and restore numbers have the same records.
   uint16_t restore_number = 0;
+  // The sum of the versions of the file's stripes when the metadata server sent the record, or 0.
+  // It is not journaled, and may differ between replicas.
+  uint64_t file_version = 0;
 
   bool operator==(const StripeRecord&) const = default;
 };

@@ -188,27 +188,47 @@ def test_stripe_that_missed_a_truncate_is_unreadable(start_cluster: StartCluster
     expect_recovery_with_unreadable_byte(cluster, file_id, offset=MIB)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the replicas equal those after a commit to the other stripe alone")
-def test_stripe_that_was_rolled_back_to_the_backup_is_unreadable(
-        start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize("later_commit_count", [0, 1])
+@pytest.mark.parametrize("is_other_mirror_lost", [False, True])
+def test_stripe_that_was_rolled_back_is_unreadable(
+        start_cluster: StartCluster, later_commit_count: int, is_other_mirror_lost: bool) -> None:
+    """Its replicas return with `later_commit_count` of the commits that follow the backup."""
     cluster = start_cluster(data_servers=4, metadata_servers=1, repair_delay="1h")
     files = ExpectedFiles(cluster)
     create_file(files, "/file", 2 * MIB, stripe_count=2)
     wait_until_fsck_passes(cluster)
     backup_path, file_id = take_backup(cluster), get_file_id(cluster, "/file")
-    stale_node, lost_node = list_stripe_servers(cluster, "/file")[1]
-    cluster.stop_node(stale_node)
-    cluster.copy_disk(stale_node)
-    start_in_turn(cluster, [stale_node])
-    cluster.wait_until_healthy()
+    for _ in range(later_commit_count):
+        files.write_range("/file", 0, 2 * MIB)
+        wait_until_fsck_passes(cluster)
+    nodes = list_stripe_servers(cluster, "/file")[1]
+    stale_nodes, lost_nodes = (nodes[:1], nodes[1:]) if is_other_mirror_lost else (nodes, [])
+    for node in stale_nodes:
+        cluster.stop_node(node)
+        cluster.copy_disk(node)
+        start_in_turn(cluster, [node])
+        cluster.wait_until_healthy()
     files.write_range("/file", 0, 2 * MIB)
     wait_until_fsck_passes(cluster)
     cluster.kill_nodes("mds0")
-    cluster.restore_disk(stale_node)
+    for node in stale_nodes:
+        cluster.restore_disk(node)
 
-    restore_cluster(cluster, backup_path, [lost_node])
+    restore_cluster(cluster, backup_path, lost_nodes)
     expect_recovery_with_unreadable_byte(cluster, file_id, offset=MIB)
+
+
+def test_commits_to_different_stripes_mix_no_versions(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=4, metadata_servers=1, repair_delay="1h")
+    files = ExpectedFiles(cluster)
+    create_file(files, "/file", 3 * MIB, stripe_count=3)
+    wait_until_fsck_passes(cluster)
+    backup_path, file_id = take_backup(cluster), get_file_id(cluster, "/file")
+    for offset in (0, MIB):
+        files.write_range("/file", offset, 100)
+    wait_until_fsck_passes(cluster)
+    restore_cluster(cluster, backup_path, list_stripe_servers(cluster, "/file")[2][:1])
+    assert not list_lost_files(cluster)[file_id]["may_mix_versions"]
 
 
 def test_commit_that_only_some_stripes_have_saved_is_unreadable(

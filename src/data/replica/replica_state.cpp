@@ -139,6 +139,7 @@ bool ReplicaState::apply_record(const StripeRecord& record, std::vector<IndexCha
     summary_.stripe_unit = record.stripe_unit;
     summary_.stripe_count = record.stripe_count;
   }
+  if (record.file_version != 0) summary_.file_version = record.file_version;
   ++summary_.version;
   return true;
 }

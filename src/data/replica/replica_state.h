@@ -49,7 +49,7 @@ using IndexChange = std::variant<BatchPointer, Truncation, Relocation, PayloadRe
 void apply_index_changes(const std::vector<IndexChange>& changes, ExtentIndex& index);
 
 // What the records up to `version` leave behind, apart from the visible extents. It is the same on
-// every replica, except for `aborted_ends`.
+// every replica, except for `file_version` and `aborted_ends`.
 struct RecordSummary {
   static constexpr uint64_t kAborted = UINT64_MAX;
   // Beyond this count the oldest layouts are forgotten. That only lets a duplicate batch of such a
@@ -59,10 +59,11 @@ struct RecordSummary {
   uint64_t version = 0;
   uint64_t min_epoch = 0;      // Of the last truncate; older tickets are refused.
   uint64_t truncate_size = 0;  // Likewise.
-  // These three are from the last record that has them.
+  // These four are from the last record that has them.
   uint32_t restore_number = 0;
   uint32_t stripe_unit = 0;
   uint32_t stripe_count = 0;
+  uint64_t file_version = 0;
   // The last committed transaction of each layout.
   absl::btree_map<LayoutId, uint64_t> finished_transactions;
   absl::btree_map<LayoutId, LayoutId> aborted_ranges;  // First to last id; disjoint.

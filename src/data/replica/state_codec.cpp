@@ -251,6 +251,7 @@ pb::RecordSummary encode_summary(const RecordSummary& summary) {
   message.set_restore_number(summary.restore_number);
   message.set_stripe_unit(summary.stripe_unit);
   message.set_stripe_count(summary.stripe_count);
+  message.set_file_version(summary.file_version);
   if (summary.lost_extents) *message.mutable_lost_writes() = summary.lost_extents->encode();
   for (const auto& [layout_id, transaction] : summary.finished_transactions) {
     message.add_layout_ids(layout_id);
@@ -278,7 +279,8 @@ Result<RecordSummary> decode_summary(const pb::RecordSummary& message) {
                         .truncate_size = message.truncate_size(),
                         .restore_number = message.restore_number(),
                         .stripe_unit = message.stripe_unit(),
-                        .stripe_count = message.stripe_count()};
+                        .stripe_count = message.stripe_count(),
+                        .file_version = message.file_version()};
   for (int i = 0; i < message.layout_ids_size(); ++i) {
     summary.finished_transactions[message.layout_ids(i)] = message.finished_transactions(i);
   }

@@ -31,6 +31,7 @@ void encode_replica_state(const ReplicaState& state, pb::InventoryEntry& entry) 
   entry.set_restore_number(summary.restore_number);
   entry.set_stripe_unit(summary.stripe_unit);
   entry.set_stripe_count(summary.stripe_count);
+  entry.set_file_version(summary.file_version);
   entry.set_last_layout_id(get_last_layout_id(summary));
   entry.set_truncate_epoch(summary.min_epoch);
   entry.set_truncate_size(summary.truncate_size);

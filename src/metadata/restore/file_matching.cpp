@@ -171,6 +171,15 @@ struct FileMatcher::Comparison {
   uint64_t visible_bytes = 0;
   uint64_t lagging_stripe_count = 0;            // Pending records add to their visible bytes.
   std::pair<uint64_t, uint64_t> last_truncate;  // Its epoch and size.
+  uint64_t version_sum = 0;
+  uint64_t max_file_version = 0;
+  uint64_t min_file_version = UINT64_MAX;  // Of the stripes with data.
+
+  // True if some stripe lacks a record that was journaled before another one got its last, and a
+  // stripe with data may be that one.
+  [[nodiscard]] bool may_have_stale_stripe() const {
+    return is_changed && version_sum < max_file_version && min_file_version < max_file_version;
+  }
 };
 
 FileMatcher::FileMatcher(const Term& term)
@@ -260,6 +269,11 @@ void FileMatcher::compare_stripe(const File& file, uint32_t index,
       best->entry.has_lost_extents() ||
       ((best->entry.visible_bytes() > 0 || pending_count > 0) &&
        has_unrecorded_batches(best->entry, std::span(records).last(pending_count)));
+  comparison.version_sum += best->entry.version() + pending_count;
+  comparison.max_file_version = std::max(comparison.max_file_version, best->entry.file_version());
+  if (best->entry.visible_bytes() > 0 || pending_count > 0) {
+    comparison.min_file_version = std::min(comparison.min_file_version, best->entry.file_version());
+  }
   if (stripe.version > 0 || best->entry.truncate_epoch() > 0) {
     comparison.min_truncate_epoch =
         std::min(comparison.min_truncate_epoch, best->entry.truncate_epoch());
@@ -433,7 +447,7 @@ FileDecision FileMatcher::decide_file(FileId file_id,
   if (differs) {
     // A hole may be a stripe that no server has reported.
     stored::AddLoss& loss = add_loss(record, file_id, std::max<uint64_t>(adoption.size(), 1));
-    if (comparison.may_mix_versions ||
+    if (comparison.may_mix_versions || comparison.may_have_stale_stripe() ||
         (is_truncated && comparison.min_truncate_epoch < truncate_epoch)) {
       *loss.mutable_unrecorded_range() = encode_range({0, loss.lost_end()});
       loss.set_unrecorded_stamp(term_.get_time());

@@ -7,6 +7,12 @@ namespace {
 
 constexpr size_t kMaxCachedFileCount = 1024;
 
+uint64_t sum_stripe_versions(const File& file) {
+  uint64_t sum = 0;
+  for (const auto& [index, stripe] : file.stripes.get_entries()) sum += stripe.version;
+  return sum;
+}
+
 }  // namespace
 
 void RecordEncoder::finish_file(const File& file, pb::FileUpdate& update) {
@@ -49,6 +55,7 @@ void RecordEncoder::finish_file(const File& file, pb::FileUpdate& update) {
   if (serialized.rows != rows_) {
     pb::StripeRecords message;
     append_stripe_records(rows_, message);
+    message.set_file_version(sum_stripe_versions(file));
     message.SerializeToString(&serialized.bytes);
     serialized.rows.swap(rows_);
   }
