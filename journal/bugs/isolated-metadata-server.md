@@ -37,8 +37,9 @@ Three rules bound what one client can cause: any other client's lease prevents t
 **Cost.** The leases expire before the handover, so uncommitted writes are lost, with an error. While there is no client, records wait up to 200 ms once in 3 s.
 A waiting client also satisfies an offer for data servers. If those do not reach the successor, a second handover follows.
 
-**Limits.** The leader stays if one client still reaches it ([unless it took over for a client](handover-locks-out-clients.md)), or if all clients have per-user keys.
-`test_standby_replaces_a_server_that_most_clients_cannot_reach` shows both, as expected failures. No fix was tried: a leader with leases would have to make offers, which delay
-records in fault-free use, and counting per-user keys would let one user depose a leader.
+**Most clients.** At first one lease prevented every offer, because offers delay records. The journaled silence of clients removes that conflict: the leader offers only while more clients are
+silent than renew, which never holds without a fault. After the crash of most clients, records wait about 50 ms once in 3 s until their eviction. Per-user keys now count once for each user,
+from two users on. Counting their connections would let one user depose a leader, so a job with a single user's key still causes no handover.
+Test: `test_standby_replaces_a_server_that_most_clients_cannot_reach`.
 
 **Tests.** `test_standby_replaces_a_server_that_no_client_reaches`, `test_partitioned_client_causes_no_failover`, `test_client_causes_one_handover_per_server`.

@@ -6,7 +6,6 @@ from collections.abc import Callable
 import pytest
 
 from cluster.test_user_keys import UNKNOWN_USER_ID, write_user_config
-from support.client import ClientError
 from support.cluster import Cluster
 from support.processes import wait_until
 
@@ -73,7 +72,8 @@ def test_partitioned_client_causes_no_failover(start_cluster: Callable[..., Clus
                                                cause: str) -> None:
     cluster = start_cluster(is_partitionable=True)
     config_path = write_user_config(cluster, UNKNOWN_USER_ID) if cause == "user_key" else None
-    cluster.start_client("client0", config_path)
+    for _ in range(3 if cause == "user_key" else 1):
+        cluster.start_client("client0", config_path)
     if cause == "other_client":
         cluster.start_client("client1").write_file("/file", b"saved")
     with cluster.firewall.partition([cluster.get_active_metadata_server()], ["client0"]):
@@ -94,20 +94,19 @@ def test_client_causes_one_handover_per_server(start_cluster: Callable[..., Clus
     assert count_handovers(cluster) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=ClientError,
-                   reason="one lease prevents a handover offer, and per-user keys do not count")
 @pytest.mark.parametrize("cause", ["user_keys", "other_client"])
 def test_standby_replaces_a_server_that_most_clients_cannot_reach(
         start_cluster: Callable[..., Cluster], cause: str) -> None:
     cluster = start_cluster(is_partitionable=True)
     names = [f"client{index}" for index in range(3)]
-    config_path = (write_user_config(cluster, UNKNOWN_USER_ID, operation_timeout="40s")
-                   if cause == "user_keys"
-                   else cluster.write_client_config(operation_timeout="40s"))
-    clients = [cluster.start_client(name, config_path) for name in names]
+    clients = [
+        cluster.start_client(name, write_user_config(cluster, UNKNOWN_USER_ID + index)
+                             if cause == "user_keys" else None)
+        for index, name in enumerate(names)]
     for name, client in zip(names, clients):
         client.write_file(f"/{name}", b"saved")
     if cause == "other_client":
         cluster.start_client("connected").write_file("/connected", b"saved")
     with cluster.firewall.partition([cluster.get_active_metadata_server()], names):
-        assert clients[0].read_file("/client1") == b"saved"
+        assert clients[0].read_file("/client0") == b"saved"
+    assert count_handovers(cluster) == 1

@@ -29,6 +29,12 @@ uint32_t count_renewing_clients(const State& state) {
   });
 }
 
+uint32_t count_silent_clients(const State& state) {
+  return std::ranges::count_if(state.clients, [](const auto& entry) {
+    return !entry.second.identity.is_expired() && entry.second.is_silent();
+  });
+}
+
 bool is_silent(const Term& term, const RegisteredServer& server) {
   return !server.is_connected() ||
          term.runtime.get_time() - server.channel->get_last_receive_time() >=
@@ -67,11 +73,12 @@ uint32_t HandoverPolicy::prepare_offer(const Term& term, const DataServers& serv
     const uint32_t lease_count = count_renewing_clients(term.state);
     if (lease_count == 0) return kClientCountOffset + 1;
     // The clients that have caused this term may be the only ones that reach this server.
-    if (!is_accepting_for_client_) return 0;
+    if (!is_accepting_for_client_ && count_silent_clients(term.state) <= lease_count) return 0;
     is_offer_speculative_ = true;
-    // A former leader wins a tie, so that two clients do not cause alternating terms.
-    const bool is_former_leader = backoff_end_time_ != LocalTime();
-    return kClientCountOffset + lease_count + (is_former_leader ? 1 : 0);
+    // Only a first term for a client loses a tie, so that two clients do not cause alternating
+    // terms.
+    const bool wins_tie = !is_accepting_for_client_ || backoff_end_time_ != LocalTime();
+    return kClientCountOffset + lease_count + (wins_tie ? 1 : 0);
   }
   if (!was_offering) {
     spdlog::warn(
@@ -100,10 +107,10 @@ void HandoverPolicy::record_term_end() {
 
 void HandoverPolicy::record_failed_locate(const rpc::ChannelPointer& channel) {
   const rpc::Peer& peer = channel->get_peer();
-  if (peer.user_id || !channel->is_open()) return;
+  if (!channel->is_open()) return;
   const LocalTime now = runtime_.get_time();
   if (now >= next_expiry_time_) remove_expired_locates();
-  const WaitingPeer new_peer{peer.role == rpc::Role::kServer, now, now};
+  const WaitingPeer new_peer{peer.role == rpc::Role::kServer, peer.user_id, now, now};
   waiting_peers_.try_emplace(channel, new_peer).first->second.last_locate_time = now;
 }
 
@@ -113,13 +120,20 @@ size_t HandoverPolicy::count_waiting_peers() {
   if (now < backoff_end_time_) return 0;
   size_t server_count = 0;
   size_t client_count = 0;
+  absl::btree_set<uint32_t> user_ids;
   for (const auto& [channel, peer] : waiting_peers_) {
     if (peer.is_data_server) {
       ++server_count;
     } else if (peer.last_locate_time - peer.first_locate_time >= kMinClientWait) {
-      ++client_count;
+      if (peer.user_id) {
+        user_ids.insert(*peer.user_id);
+      } else {
+        ++client_count;
+      }
     }
   }
+  // A user can open any number of connections, and must not depose a leader alone.
+  if (client_count > 0 || user_ids.size() > 1) client_count += user_ids.size();
   is_accepting_for_client_ = client_count > 0 && now >= client_backoff_end_time_;
   return is_accepting_for_client_ ? kClientCountOffset + client_count : server_count;
 }

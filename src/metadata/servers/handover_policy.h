@@ -1,7 +1,7 @@
 // Decides when a standby replaces an active server that most data servers cannot reach. The active
 // server cannot tell that from stopped data servers, so it only makes an offer. A standby accepts
-// the offer if more data servers wait for it than the active server has. Likewise, a server without
-// clients makes an offer, which a standby accepts if a client waits for it.
+// the offer if more data servers wait for it than the active server has. Likewise, a server whose
+// clients are mostly silent makes an offer, which a standby accepts if more clients wait for it.
 #pragma once
 
 #include "metadata/servers/data_servers.h"
@@ -25,13 +25,14 @@ class HandoverPolicy {
 
   // A LOCATE on `channel` has timed out. Its sender closes the channel once it has found a leader.
   void record_failed_locate(const rpc::ChannelPointer& channel);
-  // Returns the number of waiting data servers, or the maximum if a client waits. Returns 0 during
-  // the backoff after a term that ended without half of the data servers.
+  // Returns the number of waiting data servers, or a higher number if clients wait. Returns 0
+  // during the backoff after a term that ended without half of the data servers.
   size_t count_waiting_peers();
 
  private:
   struct WaitingPeer {
     bool is_data_server = false;
+    std::optional<uint32_t> user_id;  // Of a per-user key.
     LocalTime first_locate_time;
     LocalTime last_locate_time;
   };
