@@ -9,3 +9,5 @@
 - **Test.** `test_server_can_be_restarted_after_a_disk_replacement`.
 - **Still open.** After SIGKILL without an earlier SIGTERM, the process cannot close its sockets, so the ports stay bound until the device resumes. That variant of the test is expected to fail.
   No data is lost. `SO_REUSEPORT` was rejected without a trial: the dead listener would receive a part of the connections.
+  A helper process that shares the descriptor table could close the sockets when the main thread ends. But the successor also needs the locks of the healthy disks, and those must outlast
+  the killed process's pending writes. One process for each disk would separate them; that was not built.

@@ -72,8 +72,7 @@ def test_replacement_of_a_stalled_disk_is_used(
         wait_until(disk.is_replacement_used, "ds0 uses the new disk", TIMEOUT_SECONDS)
 
 
-@pytest.mark.parametrize("is_hung", [False, pytest.param(True, marks=expect_timeout(
-    "the blocked opening of the old disk never checks the mount point again"))])
+@pytest.mark.parametrize("is_hung", [False, True])
 def test_replacement_of_a_disk_that_hung_at_the_start_is_used(
         start_cluster: StartCluster, request: pytest.FixtureRequest, is_hung: bool) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=1, capacity="1GiB")
@@ -85,7 +84,7 @@ def test_replacement_of_a_disk_that_hung_at_the_start_is_used(
         cluster.start_process(command, "successor")
         time.sleep(2)
         disk.mount_replacement()
-        wait_until((disk.path / "identity").exists, "ds0 uses the new disk", TIMEOUT_SECONDS)
+        wait_until((disk.path / "identity").exists, "ds0 uses the new disk")
 
 
 @pytest.mark.parametrize("is_hung", [False, True])

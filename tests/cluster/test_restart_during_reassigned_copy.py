@@ -5,22 +5,17 @@ import shutil
 import subprocess
 import time
 
-import pytest
-
 from cluster import test_move_estimates
 from cluster.test_move_estimates import MountDisks
 from cluster.test_operator_procedures import StartCluster
 from cluster.test_several_disks import wait_for_disk
 from cluster.workloads import MIB
-from support.processes import WaitTimeoutError
 from support.users import needs_root
 
 mount_disks = test_move_estimates.mount_disks
 pytestmark = needs_root
 
 
-@pytest.mark.xfail(strict=False, raises=WaitTimeoutError,
-                   reason="a copy cannot restart on a disk that has a superseded replica of it")
 def test_reassigned_copy_completes_after_a_restart(
         start_cluster: StartCluster, mount_disks: MountDisks) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1, repair_delay="2s")
@@ -41,4 +36,4 @@ def test_reassigned_copy_completes_after_a_restart(
     cluster.start_node("ds0")
     time.sleep(2)
     cluster.wait_for_status(lambda status: status["degraded_stripe_count"] == 0,
-                            "degraded_stripe_count is 0", timeout=12)
+                            "degraded_stripe_count is 0")

@@ -28,6 +28,12 @@ class SimulatedDiskProvider final : public data::DiskProvider {
     return paths;
   }
 
+  Future<data::MountIds> read_mount_ids() override {
+    const Promise<data::MountIds> promise(node_);
+    promise.set_value({});
+    return promise.get_future();
+  }
+
   Future<Result<data::DirectoryLocation>> locate_directory(std::string path) override {
     const Slot& slot = *std::ranges::find(slots_, path, &Slot::path);
     return make_future<data::DirectoryLocation>(data::DirectoryLocation{

@@ -1,6 +1,8 @@
 // Opens the data directories of a server, at its start and after a disk has been replaced.
 #pragma once
 
+#include <map>
+
 #include "common/disk.h"
 
 namespace leasefs::data {
@@ -13,10 +15,15 @@ struct DirectoryLocation {
   uint32_t configured_mount_depth = 0;  // As `mount_depth`, according to /etc/fstab.
 };
 
+// The id of the topmost mount at each mount point.
+using MountIds = std::map<std::string, uint64_t>;
+
 class DiskProvider {
  public:
   virtual ~DiskProvider() = default;
 
+  // Completes even while a disk hangs.
+  virtual Future<MountIds> read_mount_ids() = 0;
   // Changes nothing, and succeeds for a directory that does not exist.
   virtual Future<Result<DirectoryLocation>> locate_directory(std::string path) = 0;
   // Creates the directory if it is missing. Fails with kExists while another Disk has it, which

@@ -1,5 +1,6 @@
 #include "data/disk/real_disk_provider.h"
 
+#include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <mntent.h>
 #include <sys/stat.h>
@@ -8,6 +9,8 @@
 #include <array>
 #include <climits>
 #include <filesystem>
+#include <fstream>
+#include <sstream>
 
 #include "data/disk/directory.h"
 #include "data/disk/real_disk.h"
@@ -66,6 +69,19 @@ Result<DirectoryLocation> find_location(const std::filesystem::path& path) {
                            find_configured_mount_depth(canonical_path)};
 }
 
+MountIds parse_mount_information() {
+  MountIds mount_ids;
+  std::ifstream table("/proc/self/mountinfo");
+  // A line begins with "ID PARENT DEVICE ROOT MOUNT_POINT", whose paths have octal escapes.
+  for (std::string line; std::getline(table, line);) {
+    uint64_t id = 0;
+    std::string field;
+    std::istringstream(line) >> id >> field >> field >> field >> field;
+    if (std::string path; absl::CUnescape(field, &path)) mount_ids[path] = id;
+  }
+  return mount_ids;
+}
+
 }  // namespace
 
 // A thread that opens a disk for a cancelled task starts another one to close it.
@@ -103,6 +119,10 @@ Future<T> RealDiskProvider::run_blocking(Function function) {
     runtime_.run_locked([&] { Promise<T>(std::move(promise)).set_value(std::move(result)); });
   });
   return future;
+}
+
+Future<MountIds> RealDiskProvider::read_mount_ids() {
+  return run_blocking([] { return parse_mount_information(); });
 }
 
 Future<Result<DirectoryLocation>> RealDiskProvider::locate_directory(std::string path) {

@@ -17,6 +17,7 @@ class RealDiskProvider final : public DiskProvider {
       : runtime_(runtime), use_direct_writes_(use_direct_writes) {}
   ~RealDiskProvider() override;
 
+  Future<MountIds> read_mount_ids() override;
   Future<Result<DirectoryLocation>> locate_directory(std::string path) override;
   Future<Result<std::shared_ptr<Disk>>> open_disk(std::string path) override;
 

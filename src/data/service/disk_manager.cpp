@@ -34,6 +34,12 @@ uint32_t get_mount_depth(const pb::DiskIdentity& identity, const std::string& pa
   return record != identity.directories().end() ? record->mount_depth() : 0;
 }
 
+uint64_t find_mount_id(const MountIds& mount_ids, std::filesystem::path path) {
+  while (!mount_ids.contains(path) && path.has_relative_path()) path = path.parent_path();
+  const auto found = mount_ids.find(path);
+  return found != mount_ids.end() ? found->second : 0;
+}
+
 bool has_directory(const pb::DiskIdentity& identity, uint32_t path_checksum) {
   return std::ranges::count(identity.directories(), path_checksum,
                             &pb::DirectoryRecord::path_checksum) > 0;
@@ -101,7 +107,7 @@ Task<> DiskManager::wait_for_slots(bool Slot::* is_done) {
 
 Task<> DiskManager::run_slot(Slot& slot) {
   while (true) {
-    Status status = co_await attach_disk(slot);
+    Status status = co_await attach_mounted_disk(slot);
     if (!status && (slots_.size() > 1 || is_started_) &&
         (slot.open_status || slot.open_status.error().message != status.error().message)) {
       spdlog::error("cannot use the data directory {}: {}", slot.path, status.error().message);
@@ -157,6 +163,23 @@ Status DiskManager::check_mount_point(const Slot& slot, const DirectoryLocation&
   return make_error(ErrorCode::kNotFound,
                     "no file system is mounted at {}; mount one, or change the path in data_dir",
                     mount_point.string());
+}
+
+Task<Status> DiskManager::attach_mounted_disk(Slot& slot) {
+  while (true) {
+    const MountIds initial_ids = co_await provider_.read_mount_ids();
+    TaskGroup attempt(shared_.runtime);
+    attempt.spawn_task(attach_disk(slot));
+    for (bool is_remounted = false; attempt.is_running() && !is_remounted;) {
+      co_await attempt.wait_for_task(kRetryDelay);
+      if (!attempt.is_running()) break;
+      const MountIds ids = co_await provider_.read_mount_ids();
+      const std::string& path = slot.canonical_path.empty() ? slot.path : slot.canonical_path;
+      is_remounted = find_mount_id(ids, path) != find_mount_id(initial_ids, path);
+    }
+    if (!attempt.is_running()) co_return attempt.get_status();
+    spdlog::warn("the mount of {} has changed while it was being opened", slot.path);
+  }
 }
 
 Task<Status> DiskManager::attach_disk(Slot& slot) {

@@ -55,6 +55,8 @@ class DiskManager {
   Task<> run_slot(Slot& slot);
   void begin_hang(Slot& slot);
   void end_hang(Slot& slot);
+  // Repeats attach_disk() if the path gets another mount meanwhile, since the old disk may hang.
+  Task<Status> attach_mounted_disk(Slot& slot);
   Task<Status> attach_disk(Slot& slot);
   Task<Result<DirectoryLocation>> locate_directory(Slot& slot);
   [[nodiscard]] Status check_mount_point(const Slot& slot, const DirectoryLocation& location) const;

@@ -285,8 +285,12 @@ void DiskRouter::reassign_blocked_copy(const pb::FileUpdate& file,
   if (copy_bytes <= replica->get_stored_bytes() + disk->get_storage().get_free_bytes()) return;
   Entry* target = nullptr;
   for (Entry& entry : entries_) {
-    if (entry.disk->is_stalled() || entry.disk->get_replicas().find_replica(key) ||
-        entry.get_free_bytes() < entry.get_required_bytes(copy_bytes)) {
+    // A restart may have superseded the copy that an earlier reassignment began.
+    const ReplicaPointer earlier = entry.disk->get_replicas().find_replica(key);
+    const bool is_resumable = earlier && earlier.use_count() <= 2 && earlier->has_log();
+    const uint64_t stored_bytes = earlier ? earlier->get_stored_bytes() : 0;
+    if (entry.disk == disk || entry.disk->is_stalled() || (earlier && !is_resumable) ||
+        entry.get_free_bytes() + stored_bytes < entry.get_required_bytes(copy_bytes)) {
       continue;
     }
     if (!target || entry.get_unreserved_bytes() > target->get_unreserved_bytes()) target = &entry;

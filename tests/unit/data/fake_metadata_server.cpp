@@ -90,6 +90,7 @@ void FakeMetadataServer::send_update(const std::string& name) {
     replica.set_state(placement.at(name));
     replica.set_version(get_version());
     if (replica.state() == pb::REPLICA_SYNCING) {
+      replica.set_copy_bytes(copy_bytes);
       replica.mutable_required_source_ids()->Add(required_source_ids.begin(),
                                                  required_source_ids.end());
     }

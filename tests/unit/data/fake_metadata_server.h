@@ -42,6 +42,7 @@ class FakeMetadataServer {
   std::vector<ServerId> required_source_ids;
   bool is_short_of_space = false;
   uint64_t scrub_id = 0;
+  uint64_t copy_bytes = 0;
   uint64_t copy_bytes_per_second = 0;
   uint64_t scrub_bytes_per_second = 0;
   std::map<std::string, DataServerState> servers;

@@ -118,6 +118,39 @@ TEST_F(SeveralDisksTest, RemovesOldCopyOfReturningDisk) {
   EXPECT_FALSE(disks_.get_disk(index).has_file(kLogName));
 }
 
+// The parameter is the disk that gets room for the copy. The restart prefers one of the two disks.
+struct ReassignedCopyTest : SeveralDisksTest, testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(TargetDisk, ReassignedCopyTest, testing::Values(0, 2));
+
+TEST_P(ReassignedCopyTest, CompletesAfterARestart) {
+  constexpr uint64_t kReplicaSize = 48 * kMiB;
+  place_replica(0, std::nullopt);
+  for (uint64_t offset = 0; offset < kReplicaSize; offset += kMiB) commit_bytes(offset, kMiB);
+  trim_records();
+  for (size_t index = 0; index < kDiskCount; ++index) {
+    disks_.get_disk(index).get_options().capacity_bytes = index == 1 ? kReplicaSize : kMiB;
+  }
+  simulator_.run_for(5s);
+  metadata_.copy_bytes = kReplicaSize;
+  metadata_.copy_bytes_per_second = 8 * kMiB;
+  place_replica(0, pb::REPLICA_SYNCING);
+  ASSERT_FALSE(wait_until_complete(0, 20s));
+  ASSERT_EQ(find_disks_with_log(), std::vector<size_t>{1});
+
+  disks_.get_disk(GetParam()).get_options().capacity_bytes = kGiB;
+  ASSERT_TRUE(
+      simulator_.run_until([&] { return get_disk_status(GetParam()).used_bytes() > kMiB; }, 60s));
+  ASSERT_TRUE(get_state(0).report->is_incomplete());
+  cut_power(0);
+  ASSERT_EQ(find_disks_with_log().size(), 2);
+  get_value(start_server(0));
+  ASSERT_TRUE(wait_until_complete(0, 60s));
+  EXPECT_EQ(get_value(read_bytes(0, kReplicaSize - kMiB, kMiB)),
+            content_.substr(kReplicaSize - kMiB));
+  EXPECT_TRUE(
+      simulator_.run_until([&] { return find_disks_with_log() == std::vector{GetParam()}; }, 60s));
+}
+
 TEST_F(SeveralDisksTest, StartsWithNewerOfTwoCopies) {
   const size_t index = fail_disk_with_log();
   ASSERT_TRUE(wait_until_complete(0));
