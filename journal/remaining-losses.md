@@ -18,7 +18,13 @@ one that dies with it at offset 4 have sent the same messages. A requeued job mu
 
 **Wrong guess.** The last rule first ignored the batches. Two scenarios then failed in which a lost overwrite of a few bytes was rewritten, although the replicas showed where the writer had been.
 
-**Still open,** and refused by 0.2.0 in most cases: unsent writes beyond a rewrite that adds bytes or has 1 MiB (`test_rewrite_must_reach_the_end_of_unsent_writes`). Every byte of such a file is the rewriter's, as after `O_TRUNC`.
+**Specified,** although 0.2.0 refused it in most cases: unsent writes beyond a rewrite that adds bytes or has 1 MiB. Every byte of such a file is the rewriter's, as after `O_TRUNC`
+(`test_rewrite_after_unsent_writes_counts_only_if_it_has_every_byte`).
+
+**Proof.** Run A: a mount opens an empty file, buffers 4 bytes at offset 0 and loses power; a requeued job writes 4 bytes at offset 0 and renames. Run B is the same with the first write at offset 8.
+No surviving machine differs between the runs unless the write waited for a message. So at most two of these hold: a buffered write waits for no server, A's rename succeeds, and B's fails.
+0.2.0 gave up the first, for one write of each descriptor, and still passed B if the second write was the far one. To be exact, every extending write of a checkpoint would wait for a round trip.
+The watchdog could report the end offset from shared memory, but only after a crash of the daemon alone, so the result would depend on the kind of crash.
 
 ## `mv` to another file system
 
@@ -31,9 +37,24 @@ broken checkpoint and then removes it. As in 0.2.0, a move by plain reads, or of
 | Case | Outcome |
 | --- | --- |
 | A `chmod`, `chown`, ACL or growth of an unwritten file is undone | Fixed. A change that may take access away, or a growth, appends one record without effect to one stripe, outside the commit path. The file then goes to lost+found by the ordinary rule. |
-| The same for a directory, an empty file or a move | Open, as in 0.2.0: they have no replica. Only a second journal on the data servers could tell, and the archive is that journal. A single counter on each disk would only say that something has changed, which is always true. |
-| A stripe whose remaining replicas were rolled back to exactly the backup's version | Open. The replicas equal those after a commit to the other stripes alone. Setting `may_mix_versions` for every partly changed file would make the flag meaningless. Left to try: the number of stripes in each commit record, kept for each layout's last transaction. |
+| The same for a directory, an empty file or a move | Specified: they have no replica. With and without the `chmod`, the backup and all disks are equal, so a rule that closes this directory closes every one. Only a second journal on the data servers could tell, and the archive is that journal. A single counter on each disk would only say that something has changed, which is always true. |
+| A stripe whose remaining replicas were rolled back to exactly the backup's version | Fixed by the [file version](#a-stripe-that-was-rolled-back). |
 | Nothing reads `diverged-*` | Fixed: `lost-found export`. Adopting them under a new file id was rejected, because each log's header and segments carry the id. |
+
+### A stripe that was rolled back
+
+Its replicas equalled those after a commit to the other stripes alone. That held for a rollback to any later state too, not only to the backup's.
+
+| Option | Verdict |
+| --- | --- |
+| Flag every file whose stripes have different last commits | Sound, but it flags every partial overwrite |
+| Flag a stripe with a single remaining replica | Misses two rolled-back mirrors, and a stale mirror beside a rolled-back one |
+| The number of stripes in each commit record | Needs an entry for each layout in each replica's inventory, 4,000 for a checkpoint, and misses a lost truncate |
+| Shares of a checksum that add up to 0 over a commit's stripes | One number for each replica, but two journaled fields, and it cannot say which stripes are current |
+| The sum of all stripe versions, added when a record is sent | Chosen. One number for each update and replica, and nothing in the journal |
+
+The highest file version describes a state that no replica is ahead of, so an equal sum proves that every stripe is in that state. A lower sum flags the file, unless every stripe with data
+has the highest file version. That errs towards the flag if a whole stripe is lost and the others were last written by different commits.
 
 ## Others
 
@@ -43,7 +64,7 @@ broken checkpoint and then removes it. As in 0.2.0, a move by plain reads, or of
 | `ompio` reads after `umount -f` | [Fixed](bugs/ompio-forced-unmount.md), except for about 0.1 s, which is a deviation |
 | `fgetxattr` returns an old ACL | A deviation. I suspected the mount's cache of 50 ms, but the kernel answers while the daemon is stopped (`test_descriptor_shows_a_changed_acl_after_a_stat`). An invalidation before each reply would prevent that caching. It was not built: it raises `attr_version`, so the permission checks of concurrent opens would discard each other's sizes. |
 | `ompio` hangs after a large refused collective write | Not the file system: with 4 ranks of 16 MiB on a tmpfs of 6 MiB, Open MPI 4.1 hung until its timeout of 25 s. With 4 MiB it exited with 0, and ROMIO reported both. |
-| Expired tickets after two clocks stop together | Open. The two servers see what they would see in a failover, in which I/O must continue. No such write can be committed. |
+| Expired tickets after two clocks stop together | [Specified](bugs/peer-clock-limits.md). The two servers see what they would see in a failover, in which I/O must continue. No such write can be committed. |
 | `Open.needs_space_grant` | It was already deleted. A search for unused functions, members and protocol fields found one accessor and one field. |
 
 ## The losses of 0.2.0
@@ -53,7 +74,7 @@ Each row of the first three tables of known issues at commit 071fcf7, in their o
 | Row | Became | How |
 | --- | --- | --- |
 | `test_copy_by_reads_of_a_file_with_a_crashed_writer_fails` | Specified | It reads as the committed state; `require_complete` refuses it |
-| `test_rewrite_must_exceed_a_header_of_several_commits` | Partly fixed | Open for unsent writes; see above |
+| `test_rewrite_must_exceed_a_header_of_several_commits` | Partly fixed | Specified for unsent writes; see above |
 | `test_lost_tail_needs_a_rewrite_after_a_long_outage_of_all_mirrors` | Partly fixed | The same |
 | `test_writer_from_after_the_backup_leaves_an_unreported_loss` | Specified | The file is exactly the backup's |
 | `test_receiver_of_a_descriptor_that_dies_of_a_detaching_unmount_replaces_no_file` | Fixed | Only a RELEASE is a clean close |
@@ -86,7 +107,7 @@ Each row of the first three tables of known issues at commit 071fcf7, in their o
 | `test_large_read_returns_one_commit` | Deviation | `fuse_direct_io` splits the call |
 | `test_earlier_descriptor_on_a_mount_of_the_first_release_reads_no_zeros` | Fixed | The handshake refuses that mount |
 | `test_deposed_metadata_server_validates_no_expired_ticket` | Fixed | The probe confirms the term |
-| `test_data_server_without_a_peer_clock_refuses_an_expired_ticket` | Open | See above; fixed for peers of earlier releases |
+| `test_data_server_without_a_peer_clock_refuses_an_expired_ticket` | Specified | See above; fixed for peers of earlier releases |
 | `test_modified_client_cannot_pass_a_byte_limit` | Specified | It is charged, and stopped at its next grant |
 | `test_move_between_private_directories_of_two_users_exposes_no_later_bytes` | Fixed | A written file goes to lost+found |
 | `test_undelete_of_an_old_entry_exposes_nothing` | Fixed | It needs `--to` |

@@ -121,14 +121,20 @@ def test_requeued_job_that_rewrites_in_place_replaces_its_file(
     assert rename_and_read(machines) == b"x" * size
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="writes that never left the mount have no trace")
-def test_rewrite_must_reach_the_end_of_unsent_writes(machines: Machines) -> None:
-    start_writer(machines)(f"os.pwrite(descriptor, b'LOST', 8); "
-                           f"os.kill({machines.mounts[0].process.pid}, 9)")
+@pytest.mark.parametrize("rewritten_offset", [0, 1])
+def test_rewrite_after_unsent_writes_counts_only_if_it_has_every_byte(
+        machines: Machines, rewritten_offset: int) -> None:
+    """The servers cannot know the offset of the lost write, so the rewrite need not reach it."""
+    (machines.paths[1] / "new").write_bytes(b"..")
+    run_statement = start_writer(machines)
+    machines.cluster.kill_nodes(*machines.cluster.list_nodes("ds"))
+    run_statement("os.pwrite(descriptor, b'LOST', 8)")
+    crash_writer_mount(machines)
+    machines.cluster.start_nodes(machines.cluster.list_nodes("ds"))
     wait_for_abort(machines)
-    write_in_place(machines, b"head")
-    assert rename_and_read(machines) == b"old"
+    with open(machines.paths[1] / "new", "r+b") as file:
+        os.pwrite(file.fileno(), b"head", rewritten_offset)
+    assert rename_and_read(machines) == (b"head" if rewritten_offset == 0 else b"old")
 
 
 @pytest.mark.parametrize("header", [b"header\n", b""])

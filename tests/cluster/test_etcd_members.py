@@ -14,7 +14,7 @@ import pytest
 from cluster.restores import finish_restore
 from cluster.workloads import ExpectedFiles
 from support.cluster import Cluster
-from support.processes import WaitTimeoutError, wait_until
+from support.processes import kill_processes, wait_until
 
 # Two members that start together have a leader in a quarter of this time.
 QUORUM_OBSERVATION_SECONDS = 8
@@ -354,10 +354,52 @@ def test_member_moves_after_an_interrupted_rejoin(cluster, work_directory):
     move_etcd2(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=WaitTimeoutError,
-                   reason="a restarted member cannot tell that its disk was not rolled back")
-def test_member_restarts_while_another_one_is_dead(cluster):
+def test_second_of_three_members_waits_for_a_dead_one_until_it_is_initialized(cluster):
+    files = ExpectedFiles(cluster).write_files(count=1)
     cluster.kill_nodes("etcd1", "etcd2")
     cluster.start_node("etcd1")
-    wait_until(lambda: cluster.run_etcdctl("get", "any").returncode == 0, "etcd has a quorum",
-               timeout=QUORUM_OBSERVATION_SECONDS)
+    wait_until(lambda: "etcd2 may have entries that the others lack" in cluster.read_log("etcd1"),
+               "etcd1 names the dead member")
+    assert initialize_member(cluster, "etcd1").returncode == 0
+    wait_until_started(cluster, "etcd1")
+    files.verify_files()
+
+
+def test_second_of_five_members_restarts_while_another_one_is_dead(cluster, work_directory):
+    cluster.kill_nodes(*cluster.list_nodes())
+    host, indexes = get_client_address(cluster, "etcd0")[0], range(5)
+    endpoints = [f"{host}:{19000 + index}" for index in indexes]
+    members = ",".join(f"m{index}={endpoints[index]}:{19100 + index}" for index in indexes)
+
+    def start_member(index: int) -> subprocess.Popen:
+        return cluster.start_command(
+            "etcd", "run", "--key-file", cluster.directory / "server.key", "--members", members,
+            "--name", f"m{index}", "--data-dir", work_directory / f"m{index}")
+
+    def wait_until_voting(index: int) -> None:
+        wait_until(lambda: Path(f"/proc/{processes[index].pid}/comm").read_text() == "etcd\n"
+                   and cluster.run_etcdctl("put", "key", "value",
+                                           endpoints=[endpoints[index]]).returncode == 0,
+                   f"m{index} votes")
+
+    for index in indexes:
+        cluster.run_command("etcd", "init", "--data-dir", work_directory / f"m{index}")
+    processes = [start_member(index) for index in indexes]
+    for index in indexes:
+        wait_until_voting(index)
+    kill_processes([processes[0].pid, processes[1].pid])
+    processes[1] = start_member(1)
+    wait_until_voting(1)
+    kill_processes([processes[2].pid])
+    wait_until_voting(1)
+
+
+def test_missing_journal_entry_fails_a_backup_and_allows_a_restore(cluster, work_directory):
+    arguments = "--config", cluster.directory / "mds0/config.toml", work_directory / "backup"
+    index = cluster.run_json_command("metadata", "backup", *arguments)["index"]
+    cluster.run_command("mkdir", "/directory")
+    cluster.kill_nodes(*cluster.list_nodes("mds"))
+    cluster.run_etcdctl("del", f"leasefs/entry/{index + 1:020}", check=True)
+    result = cluster.run_command("metadata", "backup", *arguments, check=False, timeout=120)
+    assert f"journal entry {index + 1} is missing" in result.stderr
+    cluster.run_command("metadata", "restore", "--force", *arguments)

@@ -8,6 +8,7 @@ import pytest
 
 from cluster.restores import (StartCluster, get_file_id, get_lost_causes, list_lost_files,
                               restore_cluster, take_backup, wait_until_fsck_passes)
+from cluster.test_archive import start_archiver, wait_until_archived
 from support.users import KeyHolder, expect_command_error, needs_root, run_as_user
 
 OWNER, OTHER_USER = 2000, 2001
@@ -104,18 +105,28 @@ def test_restriction_of_an_unwritten_file_is_not_undone(start_cluster: StartClus
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a directory has no replica")
-def test_restriction_of_a_directory_is_not_undone(start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_restriction_of_a_directory_protects_its_older_bytes_once_it_is_archived(
+        start_cluster: StartCluster, is_archived: bool) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
     mount = cluster.mount()
     (mount.path / "closed").mkdir(0o755)
-    (mount.path / "closed/file").write_text("secret")
+    for name in ("unchanged", "changed"):
+        (mount.path / "closed" / name).write_text("public")
     backup_path = take_backup(cluster)
     (mount.path / "closed").chmod(0o700)
+    if is_archived:
+        backup_path = cluster.directory / "archive"
+        archiver = start_archiver(cluster)
+        wait_until_archived(cluster)
+        archiver.kill()
+    (mount.path / "closed/changed").write_text("secret")
     mount.unmount()
     wait_until_fsck_passes(cluster)
     restore_cluster(cluster, backup_path)
-    assert not run_as_user(OTHER_USER, "cat", cluster.mount().path / "closed/file").stdout
+    root = cluster.mount().path
+    result = run_as_user(OTHER_USER, "cat", root / "closed/unchanged", root / "closed/changed")
+    assert result.stdout == ("" if is_archived else "public")
 
 
 def test_trash_entry_gets_its_retention_anew_unless_it_was_purged(
