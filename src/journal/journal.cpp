@@ -43,7 +43,7 @@ class Journal::Implementation {
  private:
   Task<> run_roles() {
     co_await sleep_for(runtime_, 0s);
-    while (true) {
+    for (uint64_t missing_index = 0;;) {
       const std::optional<uint64_t> journal_id = replayer_.get_position().journal_id;
       Status status = co_await replayer_.load_snapshot();
       if (journal_id && journal_id != replayer_.get_position().journal_id) {
@@ -51,6 +51,11 @@ class Journal::Implementation {
         snapshotter_.emplace(runtime_, store_, options_);
       }
       if (status) status = co_await follow_until_elected();
+      if (const uint64_t index = replayer_.get_position().index + 1;
+          has_error(status, ErrorCode::kTrimmed) && std::exchange(missing_index, index) == index) {
+        status = make_error(ErrorCode::kCorrupt,
+                            "journal entry {} is missing, and no snapshot covers it", index);
+      }
       if (status) {
         co_await lead_term();
       } else if (!has_error(status, ErrorCode::kTrimmed)) {

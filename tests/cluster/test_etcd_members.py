@@ -396,10 +396,13 @@ def test_second_of_five_members_restarts_while_another_one_is_dead(cluster, work
 
 def test_missing_journal_entry_fails_a_backup_and_allows_a_restore(cluster, work_directory):
     arguments = "--config", cluster.directory / "mds0/config.toml", work_directory / "backup"
-    index = cluster.run_json_command("metadata", "backup", *arguments)["index"]
-    cluster.run_command("mkdir", "/directory")
+    cluster.run_command("metadata", "backup", *arguments)
     cluster.kill_nodes(*cluster.list_nodes("mds"))
-    cluster.run_etcdctl("del", f"leasefs/entry/{index + 1:020}", check=True)
+    cluster.run_etcdctl("del", "--prefix", "leasefs/entry/", check=True)
     result = cluster.run_command("metadata", "backup", *arguments, check=False, timeout=120)
-    assert f"journal entry {index + 1} is missing" in result.stderr
+    assert "journal entry 1 is missing" in result.stderr
+    cluster.start_node("mds0")
+    wait_until(lambda: "journal entry 1 is missing" in cluster.read_log("mds0"),
+               "mds0 names the entry")
+    cluster.kill_nodes("mds0")
     cluster.run_command("metadata", "restore", "--force", *arguments)
