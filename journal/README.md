@@ -180,7 +180,7 @@ Open:
 - [A deposed metadata server's stopped clock validated expired tickets](bugs/deposed-clock-source.md)
 - [`df` shows half as much again as fits with one mirror and unequal disk counts (superseded)](bugs/df-with-unequal-disk-counts.md)
 - [A drain that did not fit its rack filled the rack (open)](bugs/drain-ignores-failure-domains.md)
-- [With one etcd machine dead, a restart of a second member stops the cluster (open)](bugs/etcd-restart-with-dead-member.md)
+- [With one etcd machine dead, a restart of a second member stops the cluster (specified)](bugs/etcd-restart-with-dead-member.md)
 - [HDF5 deadlocks if a write fails during its close (open)](bugs/hdf5-close-deadlock.md)
 - [A large collective HDF5 write that exceeds a quota deadlocks (open)](bugs/hdf5-quota-deadlock.md)
 - [A server with a hung disk could not be restarted (open)](bugs/hung-disk-blocks-restart.md)
@@ -191,9 +191,9 @@ Open:
 - [Three cases that space grants do not cover (open)](bugs/limits-of-space-grants.md)
 - [A modified client passes a byte quota (superseded)](bugs/modified-client-passes-quota.md)
 - [An ompio read after `umount -f` succeeds without data](bugs/ompio-forced-unmount.md)
-- [A data server without a running peer clock accepts an expired ticket (open)](bugs/peer-clock-limits.md)
-- [The replacement of a hung disk was not used (open)](bugs/replacement-of-hung-disk-unused.md)
-- [After a restart, a reassigned copy can return to its full disk and stall (open)](bugs/restart-during-reassigned-copy.md)
+- [A data server without a running peer clock accepts an expired ticket (specified)](bugs/peer-clock-limits.md)
+- [The replacement of a hung disk was not used](bugs/replacement-of-hung-disk-unused.md)
+- [After a restart, a reassigned copy can return to its full disk and stall](bugs/restart-during-reassigned-copy.md)
 - [A node acts on a stopped clock until its next message (fixed, with limits)](bugs/stopped-clocks.md)
 - [syncfs commits nothing (open)](bugs/syncfs.md)
 - [A truncate directly after a writer's power loss does not end its loss (open)](bugs/truncate-before-missed-renewal.md)
