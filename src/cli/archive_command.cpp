@@ -16,6 +16,7 @@ constexpr Duration kEntryWaitTimeout = 5s;
 // While the entries have no records.
 constexpr Duration kIdlePollInterval = 200ms;
 constexpr Duration kArchiveRetryDelay = 250ms;
+constexpr Duration kBackupTimeInterval = 10s;
 
 // The state of an unfinished restore is no better a backup than the one that it was made from.
 bool is_worth_archiving(const metadata::stored::Settings& settings) {
@@ -61,6 +62,7 @@ class ArchiveCommand {
     RETURN_IF_ERROR(directory.start_file(std::move(*backup), settings->cluster_id(),
                                          settings->restore().number()));
     while (!directory.is_file_full()) {
+      record_backup_time_if_due();
       std::optional<journal::Backup> increment = read_increment(reader);
       if (!increment) break;
       RETURN_IF_ERROR(directory.append_increment(std::move(*increment)));
@@ -86,6 +88,13 @@ class ArchiveCommand {
     }
   }
 
+  void record_backup_time_if_due() {
+    const Runtime& runtime = store_.get_runtime();
+    if (runtime.get_time() < next_record_time_) return;
+    next_record_time_ = runtime.get_time() + kBackupTimeInterval;
+    store_.record_backup_time(runtime.get_wall_time_ns());
+  }
+
   void report_outage(const Error& error) {
     if (std::exchange(last_outage_, error.message) == error.message) return;
     spdlog::warn("cannot archive the journal in etcd at present: {}", error.message);
@@ -95,6 +104,7 @@ class ArchiveCommand {
   std::filesystem::path path_;
   uint64_t index_ = 0;  // Of the last entry that has been read.
   bool is_catching_up_ = false;
+  LocalTime next_record_time_;
   std::string last_outage_;
 };
 

@@ -1,4 +1,4 @@
-// `leasefs metadata backup` and `leasefs metadata restore`.
+// `leasefs metadata backup`, `restore` and `forget`.
 #include <sys/stat.h>
 
 #include <thread>
@@ -39,6 +39,7 @@ class BackupCommand {
 
   Status save_backup() {
     RETURN_IF_ERROR(store_.connect());
+    const int64_t start_time_ns = store_.get_runtime().get_wall_time_ns();
     ASSIGN_OR_RETURN(const journal::Backup backup, store_.read_backup());
     ASSIGN_OR_RETURN(std::string bytes, journal::encode_backup(backup));
     ASSIGN_OR_RETURN(const auto file, admin::LocalDestination::open(path_, S_IRUSR | S_IWUSR));
@@ -46,6 +47,7 @@ class BackupCommand {
     RETURN_IF_ERROR(file->write_bytes(bytes));
     RETURN_IF_ERROR(file->save_content());
     RETURN_IF_ERROR(file->commit());
+    store_.record_backup_time(start_time_ns);
     print_result("Saved", backup, bytes.size(), output);
     return {};
   }
@@ -114,6 +116,22 @@ class BackupCommand {
   bool is_json_ = false;
 };
 
+class ForgetCommand {
+ public:
+  explicit ForgetCommand(CLI::App& command) : store_(command) {
+    command.add_option("NAME", name_, "The name of the metadata server")->required();
+  }
+
+  Status forget_server() {
+    RETURN_IF_ERROR(store_.connect());
+    return store_.get_runtime().run_task(etcd::erase_server_report(store_.get_client(), name_));
+  }
+
+ private:
+  MetadataStore store_;
+  std::string name_;
+};
+
 }  // namespace
 
 void add_backup_commands(CLI::App& app) {
@@ -132,6 +150,11 @@ void add_backup_commands(CLI::App& app) {
       restore, "A backup file, an archive directory, or one of its files");
   state->add_restore_options(restore);
   set_action(restore, [state] { return state->restore_backup(); });
+
+  CLI::App& forget =
+      *group.add_subcommand("forget", "Remove a retired metadata server from `leasefs status`");
+  set_action(forget,
+             [state = std::make_shared<ForgetCommand>(forget)] { return state->forget_server(); });
 
   add_finish_restore_command(group);
   add_archive_command(group);

@@ -26,6 +26,7 @@ void add_backup_commands(CLI::App& app);
 void add_data_server_command(CLI::App& app);
 void add_file_commands(CLI::App& app);
 void add_inspection_commands(CLI::App& app);
+void add_status_command(CLI::App& app);
 void add_top_command(CLI::App& app);
 void add_striping_commands(CLI::App& app);
 void add_operator_commands(CLI::App& app);

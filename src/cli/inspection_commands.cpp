@@ -1,6 +1,4 @@
-// `leasefs status`, `layout` and `fsck`.
-#include <absl/strings/ascii.h>
-
+// `leasefs layout` and `fsck`.
 #include "admin/consistency_check.h"
 #include "cli/inspected_path.h"
 #include "cli/status_description.h"
@@ -11,63 +9,7 @@ namespace {
 
 struct InspectionOptions {
   std::string path = "/";
-  bool list_clients = false;
 };
-
-// Turns an enumerator such as IOMODE_WRITE into "write".
-std::string format_enumerator(const std::string& name) {
-  return absl::AsciiStrToLower(name.substr(name.find('_') + 1));
-}
-
-Json describe_disk(const pb::DiskStatus& disk) {
-  return {{"path", disk.path()},
-          {"state", format_enumerator(pb::DiskState_Name(disk.state()))},
-          {"used_bytes", disk.used_bytes()},
-          {"free_bytes", disk.free_bytes()},
-          {"capacity_bytes", disk.capacity_bytes()},
-          {"replica_count", disk.replica_count()},
-          {"error_count", disk.error_count()},
-          {"problem", disk.problem()}};
-}
-
-// A table cannot nest, so the text lists the disks of servers with several in a table of their own.
-void add_disks(const pb::DataServerStatus& server, bool is_json, Json& row, Json& disk_table) {
-  if (is_json) row["disks"] = Json::array();
-  for (const pb::DiskStatus& disk : server.disks()) {
-    if (is_json) {
-      row["disks"].push_back(describe_disk(disk));
-    } else if (server.disks_size() > 1) {
-      disk_table.emplace_back(Json{{"server", server.name()}}).update(describe_disk(disk));
-    }
-  }
-}
-
-Status show_status(ClusterConnection& cluster, const InspectionOptions& options) {
-  ASSIGN_OR_RETURN(auto* admin_client, cluster.get_admin_client());
-  ASSIGN_OR_RETURN(const auto status, admin_client->get_status(options.list_clients));
-  Json result = describe_cluster(status);
-  result["data_servers"] = Json::array();
-  Json disk_table = Json::array();
-  for (const pb::DataServerStatus& server : status.data_servers()) {
-    Json& row = result["data_servers"].emplace_back(describe_server(server));
-    row["logical_bytes"] = server.logical_bytes();
-    row["address"] = server.address();
-    row["failure_domain"] = server.failure_domain();
-    row["maintenance_s"] = convert_to_seconds(Duration(server.maintenance_remaining_ns()));
-    row["problem"] = server.problem();
-    add_disks(server, cluster.is_json(), row, disk_table);
-  }
-  if (!disk_table.empty()) result["disks"] = std::move(disk_table);
-  if (options.list_clients) result["clients"] = Json::array();
-  for (const pb::ClientStatus& client : status.clients()) {
-    result["clients"].push_back({{"client_id", client.client_id()},
-                                 {"name", client.name()},
-                                 {"layout_count", client.layout_count()},
-                                 {"has_reclaimed", client.has_reclaimed()}});
-  }
-  cluster.print_result(result);
-  return {};
-}
 
 Json describe_stripes(const Placement& placement, const pb::FileView& view,
                       const pb::GetServers::Reply& server_map) {
@@ -161,9 +103,7 @@ Status check_file_system(ClusterConnection& cluster, const InspectionOptions& op
 }  // namespace
 
 void add_inspection_commands(CLI::App& app) {
-  auto status = add_client_command(app, "status", "Show the state of the cluster", show_status);
-  status.command.add_flag("--clients", status.options.list_clients, "Also list the clients");
-
+  add_status_command(app);
   auto layout =
       add_client_command(app, "layout", "Show a file's placement and layout holders", show_layout);
   layout.command.add_option("PATH", layout.options.path, "File")->required();

@@ -21,6 +21,7 @@ class MetadataServerCommand {
     etcd::EtcdClient client(process->get_runtime(), metadata_.etcd_endpoints, credentials);
     etcd::Store store(client);
     store.start_monitors();
+    store.start_health_monitor(options.name);
     options.ticket_key = process->get_ticket_key();
     options.look_up_groups = system::look_up_groups;
     options.journal.start_capture =

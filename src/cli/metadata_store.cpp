@@ -1,5 +1,7 @@
 #include "cli/metadata_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <thread>
 
 #include "cluster/key_directory.h"
@@ -40,6 +42,12 @@ Result<journal::Backup> MetadataStore::read_backup() {
   ASSIGN_OR_RETURN(const uint64_t last_index, read_last_index());
   if (last_index == 0) return make_error(ErrorCode::kNotFound, "etcd holds no metadata");
   return runtime_->run_task(journal::read_backup(*store_, last_index));
+}
+
+void MetadataStore::record_backup_time(int64_t wall_time_ns) {
+  const Status status = runtime_->run_task(etcd::record_backup_time(*client_, wall_time_ns));
+  if (!status)
+    spdlog::warn("`leasefs status` will not show this backup: {}", status.error().message);
 }
 
 }  // namespace leasefs::cli

@@ -17,8 +17,11 @@ class MetadataStore {
   Result<uint64_t> read_last_index();
   // Fails with kNotFound for an empty journal.
   Result<journal::Backup> read_backup();
+  // Tells `status` that a backup has the metadata as of `wall_time_ns`. A failure is only logged.
+  void record_backup_time(int64_t wall_time_ns);
 
   RealRuntime& get_runtime() { return *runtime_; }
+  etcd::EtcdClient& get_client() { return *client_; }
   etcd::Store& get_store() { return *store_; }
   [[nodiscard]] const rpc::Key& get_key() const { return key_; }
 

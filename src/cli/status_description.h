@@ -1,10 +1,17 @@
 // The fields that `leasefs status` and `top` share.
 #pragma once
 
+#include <absl/strings/ascii.h>
+
 #include "cli/output.h"
 #include "protocol/admin.pb.h"
 
 namespace leasefs::cli {
+
+// Turns an enumerator such as IOMODE_WRITE into "write".
+inline std::string format_enumerator(const std::string& name) {
+  return absl::AsciiStrToLower(name.substr(name.find('_') + 1));
+}
 
 inline Json describe_cluster(const pb::GetStatus::Reply& status) {
   return {{"active_metadata_server", status.active_metadata_server()},

@@ -181,6 +181,10 @@ uint64_t Journal::get_pending_bytes() const {
   return implementation_->get_leader().get_pending_bytes();
 }
 
+StoreHealth Journal::get_store_health() const {
+  return implementation_->get_store().get_health();
+}
+
 StoreUsage Journal::get_store_usage() const {
   return implementation_->get_store().get_usage();
 }

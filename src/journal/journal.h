@@ -88,6 +88,7 @@ class Journal {
   // The size of the records that are not stored yet, for overload control.
   [[nodiscard]] uint64_t get_pending_bytes() const;
   [[nodiscard]] StoreUsage get_store_usage() const;
+  [[nodiscard]] StoreHealth get_store_health() const;
 
  private:
   class Implementation;

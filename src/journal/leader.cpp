@@ -183,6 +183,7 @@ Task<Status> Leader::append_entry(Entry entry) {
   if (position_.term == term_) warn_of_late_renewal(start_time);
   last_append_time_ = start_time;
   position_.advance_to(entry, bytes.size());
+  store_.record_progress(term_, entry.leader_time(), /*is_leader=*/true);
   stored_record_count_ += entry.fragments_size() - (entry.is_continued() ? 1 : 0);
   for (const std::string& fragment : entry.fragments()) pending_bytes_ -= fragment.size();
   entry_stored_.notify_all();

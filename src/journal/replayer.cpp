@@ -47,6 +47,7 @@ Status Replayer::apply_entry(std::string_view bytes) {
     RETURN_IF_ERROR(state_machine_.apply_record(std::exchange(partial_record_, {})));
   }
   position_.advance_to(entry, bytes.size());
+  store_.record_progress(entry.term(), entry.leader_time(), /*is_leader=*/false);
   return {};
 }
 

@@ -40,6 +40,30 @@ struct StoreUsage {
   [[nodiscard]] uint64_t get_interval_limit() const { return get_state_limit() / 8; }
 };
 
+// The last entry that a server has written or applied.
+struct ServerReport {
+  std::string name;
+  std::string version;
+  uint64_t term = 0;
+  int64_t leader_time = 0;
+};
+
+struct StoreMember {
+  std::string address;
+  std::string version;
+  bool is_voting = false;  // It has replied, knows a leader, and is no learner.
+  bool is_leader = false;
+  std::string problem;
+};
+
+struct StoreHealth {
+  std::vector<StoreMember> members;
+  std::vector<ServerReport> servers;  // By name.
+  // Wall times. 0 stands for no backup, and for a Store that has not been read.
+  int64_t backup_time_ns = 0;
+  int64_t first_time_ns = 0;  // Since when backups are recorded.
+};
+
 // A linearizable log with indexes from 1. Every call completes, if need be with kTimeout or
 // kDisconnected; a change may then still take effect at any later time. After a restore, appends
 // and reads behave as if their index had been trimmed, until the next load_snapshot().
@@ -69,6 +93,10 @@ class Store {
   virtual void avoid_last_replica() {}
   // A recent measurement.
   [[nodiscard]] virtual StoreUsage get_usage() const { return {}; }
+  // The source of this node's ServerReport.
+  virtual void record_progress(uint64_t /*term*/, int64_t /*leader_time*/, bool /*is_leader*/) {}
+  // A recent measurement, which only the leader keeps current.
+  [[nodiscard]] virtual StoreHealth get_health() const { return {}; }
 };
 
 }  // namespace leasefs::journal

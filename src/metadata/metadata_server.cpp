@@ -55,6 +55,7 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
   [[nodiscard]] bool is_active() const override { return term_ != nullptr; }
   void update_gauges() override {
     if (service_) service_->update_gauges();
+    if (restore_service_) restore_service_->update_gauges();
   }
 
  private:

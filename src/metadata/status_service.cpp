@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/health.h"
 #include "metadata/layout/soft_layout_service.h"
 #include "metadata/namespace/path_resolution.h"
 #include "metadata/placement/move_budget.h"
@@ -40,7 +41,13 @@ Task<Result<pb::GetStatus::Reply>> StatusService::get_status(
   if (request.list_clients() && caller.is_confined()) {
     co_return make_error(ErrorCode::kNotPermitted, "a per-user key cannot list the clients");
   }
-  const absl::flat_hash_set<ServerId> silent_ids = co_await probes_.find_silent_servers();
+  pb::GetStatus::Reply reply = build_status(co_await probes_.find_silent_servers());
+  if (request.list_clients()) list_clients(reply);
+  co_return reply;
+}
+
+pb::GetStatus::Reply StatusService::build_status(
+    const absl::flat_hash_set<ServerId>& silent_ids) const {
   const auto is_up = [&](ServerId id) {
     return servers_.get_server(id).is_up() && !silent_ids.contains(id);
   };
@@ -60,6 +67,7 @@ Task<Result<pb::GetStatus::Reply>> StatusService::get_status(
     return is_up(id) && !probes_.has_unverified_disk(id);
   };
   reply.set_degraded_stripe_count(count_degraded_stripes(is_reliable));
+  reply.set_unreadable_stripe_count(replicas.count_unreadable_stripes(is_up));
   reply.set_syncing_replica_count(replicas.get_syncing_replica_count());
   reply.set_is_rebalancing(term_.state.settings.is_rebalancing());
   reply.set_rebalance_remaining_bytes(rebalancer_.get_remaining_bytes());
@@ -76,8 +84,8 @@ Task<Result<pb::GetStatus::Reply>> StatusService::get_status(
               return std::pair(left->name().size(), left->name()) <
                      std::pair(right->name().size(), right->name());
             });
-  if (request.list_clients()) list_clients(reply);
-  co_return reply;
+  add_health(collect_health_inputs(term_), reply);
+  return reply;
 }
 
 uint64_t StatusService::count_degraded_stripes(absl::FunctionRef<bool(ServerId)> is_up) const {
@@ -167,6 +175,8 @@ pb::DataServerStatus StatusService::describe_server(const RegisteredServer& serv
   status.set_failure_domain(stored.failure_domain());
   status.set_used_bytes(report.used_bytes());
   status.set_capacity_bytes(report.capacity_bytes());
+  status.set_free_bytes(report.free_bytes());
+  status.set_version(server.version);
   const ServerReplicas& replicas = term_.state.replicas.get_replicas(server.id);
   status.set_replica_count(replicas.replica_count);
   status.set_logical_bytes(
@@ -307,13 +317,12 @@ void StatusService::update_gauges() {
   set_gauge(metrics.inodes, term_.state.inodes.size());
   set_gauge(metrics.incomplete_files, term_.state.incomplete_file_ids.size());
   set_gauge(metrics.data_servers_up, servers_.count_servers(Health::kUp));
-  const auto is_up = [&](ServerId id) { return servers_.get_server(id).is_up(); };
+  const pb::GetStatus::Reply status = build_status({});
   metrics.data_servers_down.set_value(
-      std::ranges::count_if(servers_.get_servers(), [&](const RegisteredServer& server) {
-        return !server.is_up() && !term_.state.is_drained(server.id);
-      }));
-  metrics.degraded_stripes.set_value(count_degraded_stripes(is_up));
-  metrics.syncing_replicas.set_value(term_.state.replicas.get_syncing_replica_count());
+      std::ranges::count(status.data_servers(), "down", &pb::DataServerStatus::state));
+  metrics.degraded_stripes.set_value(status.degraded_stripe_count());
+  metrics.syncing_replicas.set_value(status.syncing_replica_count());
+  metrics.set_health(status);
 }
 
 }  // namespace leasefs::metadata

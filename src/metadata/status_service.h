@@ -44,6 +44,8 @@ class StatusService {
     bool is_complete = true;                    // False if there were too many stripes to visit.
   };
 
+  [[nodiscard]] pb::GetStatus::Reply build_status(
+      const absl::flat_hash_set<ServerId>& silent_ids) const;
   [[nodiscard]] uint64_t count_degraded_stripes(absl::FunctionRef<bool(ServerId)> is_up) const;
   [[nodiscard]] DrainDependencies find_drain_dependencies() const;
   [[nodiscard]] bool has_unstalled_target(RedundancyScheme scheme,

@@ -32,6 +32,9 @@ class Term {
   void run_when_durable(Callback callback) { journal_.run_when_durable(std::move(callback)); }
   [[nodiscard]] uint64_t get_pending_bytes() const { return journal_.get_pending_bytes(); }
   [[nodiscard]] journal::StoreUsage get_store_usage() const { return journal_.get_store_usage(); }
+  [[nodiscard]] journal::StoreHealth get_store_health() const {
+    return journal_.get_store_health();
+  }
   [[nodiscard]] bool has_leader_lease() const { return journal_.has_leader_lease(); }
   [[nodiscard]] LocalTime get_leader_lease_end() const { return journal_.get_leader_lease_end(); }
   // Returns null unless the leader lease holds, so that the durable state is the current one.

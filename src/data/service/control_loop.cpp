@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/version.h"
 namespace leasefs::data {
 namespace {
 
@@ -88,6 +89,7 @@ Task<Status> ControlLoop::register_server(rpc::ChannelPointer channel) {
   pb::Register::Request request;
   request.set_name(options.name);
   request.set_address(address_);
+  request.set_version(get_version());
   request.set_failure_domain(options.failure_domain.empty() ? options.name
                                                             : options.failure_domain);
   request.set_boot_id(boot_id_);

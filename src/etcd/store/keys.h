@@ -7,6 +7,9 @@
 //   leasefs/upload                a random id of the only save that may write chunks, or empty
 //   leasefs-restore/id            the random id of a restored journal; absent for id 0
 //   leasefs-spare/NUMBER          empty; see spare_keys.h
+//   leasefs-status/backup         the wall time of the last backup, in nanoseconds
+//   leasefs-status/first          the wall time since which backups are recorded
+//   leasefs-status/server/NAME    the ServerReport of a metadata server
 #pragma once
 
 #include <absl/strings/numbers.h>

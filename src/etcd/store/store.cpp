@@ -141,6 +141,14 @@ void Store::start_monitors() {
   });
 }
 
+void Store::start_health_monitor(const std::string& server_name) {
+  runtime_.run_locked([&] {
+    scope_.spawn(health_monitor_.publish_reports(server_name));
+    scope_.spawn(health_monitor_.poll_reports());
+    scope_.spawn(health_monitor_.poll_members());
+  });
+}
+
 Task<Result<std::vector<std::string>>> Store::poll_entries(uint64_t first_index, Duration wait) {
   LocalTime deadline = runtime_.get_time() + wait;
   while (true) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "etcd/store/client.h"
+#include "etcd/store/health_monitor.h"
 #include "etcd/store/leader_monitor.h"
 #include "etcd/store/quota_monitor.h"
 #include "journal/store.h"
@@ -25,10 +26,18 @@ class Store final : public journal::Store {
   [[nodiscard]] journal::StoreUsage get_usage() const override {
     return quota_monitor_.get_usage();
   }
+  void record_progress(uint64_t term, int64_t leader_time, bool is_leader) override {
+    health_monitor_.record_progress(term, leader_time, is_leader);
+  }
+  [[nodiscard]] journal::StoreHealth get_health() const override {
+    return health_monitor_.get_health();
+  }
 
   // From now on, get_usage() is current, etcd's space alarm is cleared when it occurs, and a leader
   // with a slow disk is replaced. Call it outside the runtime's callbacks.
   void start_monitors();
+  // From now on, get_health() is current, and includes this server as `server_name`.
+  void start_health_monitor(const std::string& server_name);
 
   // Returns 0 for an empty journal. Asks every member, because a damaged one may apply no appends.
   Task<Result<uint64_t>> read_last_index();
@@ -48,6 +57,7 @@ class Store final : public journal::Store {
   LocalTime next_poll_time_;
   QuotaMonitor quota_monitor_{client_};
   LeaderMonitor leader_monitor_{client_};
+  HealthMonitor health_monitor_{client_};
   TaskScope scope_;
 };
 

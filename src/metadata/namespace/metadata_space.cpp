@@ -12,6 +12,14 @@ constexpr uint64_t kMaxStorePercentage = 75;
 
 }  // namespace
 
+bool is_namespace_nearly_full(uint64_t namespace_bytes, const journal::StoreUsage& usage) {
+  return namespace_bytes >= usage.get_state_limit() / 100 * kWarningPercentage;
+}
+
+bool is_store_full(const journal::StoreUsage& usage) {
+  return usage.used_bytes - usage.recent_bytes > usage.capacity_bytes / 100 * kMaxStorePercentage;
+}
+
 Status check_metadata_space(const Term& term) {
   const journal::StoreUsage usage = term.get_store_usage();
   if (term.state.namespace_bytes >= usage.get_state_limit()) {
@@ -21,7 +29,7 @@ Status check_metadata_space(const Term& term) {
                       term.state.inodes.size(), format_size(term.state.namespace_bytes),
                       format_size(usage.get_state_limit()));
   }
-  if (usage.used_bytes - usage.recent_bytes > usage.capacity_bytes / 100 * kMaxStorePercentage) {
+  if (is_store_full(usage)) {
     term.metrics.space_refusals.Increment();
     return make_error(ErrorCode::kNoSpace, "the metadata is full: etcd uses {} of its quota of {}",
                       format_size(usage.used_bytes), format_size(usage.capacity_bytes));
@@ -41,7 +49,7 @@ void MetadataSpaceReporter::report_usage() {
   metrics.etcd_quota_bytes.Set(static_cast<double>(usage.capacity_bytes));
 
   const LocalTime now = term_.runtime.get_time();
-  if (namespace_bytes < usage.get_state_limit() / 100 * kWarningPercentage ||
+  if (!is_namespace_nearly_full(namespace_bytes, usage) ||
       (last_warning_time_ && now - *last_warning_time_ < kWarningInterval)) {
     return;
   }

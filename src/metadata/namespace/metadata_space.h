@@ -6,6 +6,8 @@
 
 namespace leasefs::metadata {
 
+bool is_namespace_nearly_full(uint64_t namespace_bytes, const journal::StoreUsage& usage);
+bool is_store_full(const journal::StoreUsage& usage);
 // Call it before adding an inode, a link or an extended attribute. Fails with kNoSpace.
 Status check_metadata_space(const Term& term);
 

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "metadata/health.h"
 #include "metadata/restore/restore_finisher.h"
 #include "metadata/servers/registration.h"
 
@@ -133,6 +134,12 @@ std::string RestoreService::describe_absence(const std::string& name) const {
 
 RestoreService::Outcome<pb::GetStatus> RestoreService::get_status(
     rpc::Call<pb::GetStatus> /*call*/) {
+  pb::GetStatus::Reply reply = build_status();
+  co_await term_.wait_until_durable();
+  co_return reply;
+}
+
+pb::GetStatus::Reply RestoreService::build_status() const {
   pb::GetStatus::Reply reply;
   reply.set_active_metadata_server(term_.options.name);
   reply.set_term(term_.number);
@@ -149,8 +156,8 @@ RestoreService::Outcome<pb::GetStatus> RestoreService::get_status(
     status.set_problem(describe_absence(server.name()));
     status.set_state(status.problem().empty() ? "up" : "down");
   }
-  co_await term_.wait_until_durable();
-  co_return reply;
+  add_health(collect_health_inputs(term_), reply);
+  return reply;
 }
 
 Task<Result<RestoreService::Channels>> RestoreService::check_servers(

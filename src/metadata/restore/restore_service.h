@@ -19,6 +19,7 @@ class RestoreService {
                  rpc::Dispatcher& dispatcher);
 
   Term& get_term() { return term_; }
+  void update_gauges() { term_.metrics.set_health(build_status()); }
 
  private:
   template <typename M>
@@ -39,6 +40,7 @@ class RestoreService {
   };
 
   Outcome<pb::Register> register_server(rpc::Call<pb::Register> call);
+  [[nodiscard]] pb::GetStatus::Reply build_status() const;
   Outcome<pb::GetStatus> get_status(rpc::Call<pb::GetStatus> call);
   Outcome<pb::FinishRestore> finish_restore(rpc::Call<pb::FinishRestore> call);
 

@@ -77,6 +77,7 @@ Result<ServerId> DataServers::register_server(const rpc::ChannelPointer& channel
   RegisteredServer& server = servers_[id - 1];
   if (server.channel && server.channel != channel) server.channel->close();
   server.channel = channel;
+  server.version = request.version();
   channel->set_owner_id(id);
   failure_detector_.record_registration(server, has_started);
   if (has_started) server.has_empty_disk = request.cluster_id() == 0;

@@ -25,6 +25,7 @@ struct RegisteredServer {
   ServerId id = 0;
   uint32_t domain_index = 0;  // Equal for the servers of one failure domain.
   rpc::ChannelPointer channel;
+  std::string version;  // Empty until it registers.
   Health health = Health::kConnecting;
   LocalTime health_change_time;
   LocalTime connect_deadline;     // While kConnecting.

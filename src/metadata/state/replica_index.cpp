@@ -179,19 +179,22 @@ void ReplicaIndex::count_stripe(const File& file, uint32_t stripe, const StripeP
 }
 
 void ReplicaIndex::count_replica_set(ReplicaSet set, int sign) {
-  if (count_shards(set.scheme, set.replicas, &ReplicaPlacement::is_in_sync) <
-      set.scheme.get_replica_count()) {
-    underreplicated_stripe_count_ += sign;
-    return;
-  }
   if (!set.scheme.is_erasure_coded())
     std::ranges::sort(set.replicas, {}, &ReplicaPlacement::server_id);
-  count_colocation(set, sign);
-  for (const ReplicaPlacement& replica : set.replicas) {
-    auto& counts = servers_[replica.server_id - 1].stripe_counts;
+  const auto add_to = [&](absl::flat_hash_map<ReplicaSet, uint64_t>& counts) {
     const auto entry = counts.try_emplace(set).first;
     entry->second += sign;
     if (entry->second == 0) counts.erase(entry);
+  };
+  if (count_shards(set.scheme, set.replicas, &ReplicaPlacement::is_in_sync) <
+      set.scheme.get_replica_count()) {
+    underreplicated_stripe_count_ += sign;
+    add_to(underreplicated_counts_);
+    return;
+  }
+  count_colocation(set, sign);
+  for (const ReplicaPlacement& replica : set.replicas) {
+    add_to(servers_[replica.server_id - 1].stripe_counts);
   }
 }
 
@@ -260,6 +263,27 @@ uint64_t ReplicaIndex::count_degraded_stripes(absl::FunctionRef<bool(ServerId)> 
     }
   }
   return degraded_count;
+}
+
+uint64_t ReplicaIndex::count_unreadable_stripes(absl::FunctionRef<bool(ServerId)> is_up) const {
+  const auto is_readable = [&](const ReplicaSet& set) {
+    return has_enough_sources(set.scheme, set.replicas, [&](const ReplicaPlacement& replica) {
+      return is_up(replica.server_id);
+    });
+  };
+  uint64_t unreadable_count = 0;
+  for (const auto& [set, stripe_count] : underreplicated_counts_) {
+    if (!is_readable(set)) unreadable_count += stripe_count;
+  }
+  for (ServerId id = 1; id <= servers_.size(); ++id) {
+    if (is_up(id)) continue;
+    for (const auto& [set, stripe_count] : servers_[id - 1].stripe_counts) {
+      const auto first =
+          std::ranges::find_if_not(set.replicas, is_up, &ReplicaPlacement::server_id);
+      if (first->server_id == id && !is_readable(set)) unreadable_count += stripe_count;
+    }
+  }
+  return unreadable_count;
 }
 
 }  // namespace leasefs::metadata

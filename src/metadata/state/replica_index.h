@@ -70,9 +70,11 @@ class ReplicaIndex {
   // Counts the stripes with data for which count_set_members() is below a full set. The
   // time depends on the servers that are not up and their peers, not on the number of files.
   [[nodiscard]] uint64_t count_degraded_stripes(absl::FunctionRef<bool(ServerId)> is_up) const;
+  // Counts those of them for which has_enough_sources() is false, in a similar time.
+  [[nodiscard]] uint64_t count_unreadable_stripes(absl::FunctionRef<bool(ServerId)> is_up) const;
 
  private:
-  // The in-sync replicas of a stripe that has all its shards or mirrors. Mirrors are sorted.
+  // The in-sync replicas of a stripe. Mirrors are sorted.
   struct ReplicaSet {
     RedundancyScheme scheme;
     decltype(StripePlacement::replicas) replicas;
@@ -121,6 +123,7 @@ class ReplicaIndex {
   FileIdSet irregular_file_ids_;
   uint64_t syncing_replica_count_ = 0;
   uint64_t underreplicated_stripe_count_ = 0;  // With data, and too few replicas in sync.
+  absl::flat_hash_map<ReplicaSet, uint64_t> underreplicated_counts_;  // The same by set.
 };
 
 }  // namespace leasefs::metadata

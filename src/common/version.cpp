@@ -1,0 +1,9 @@
+#include "common/version.h"
+
+namespace leasefs {
+
+const char* get_version() {
+  return LEASEFS_RELEASE;
+}
+
+}  // namespace leasefs
