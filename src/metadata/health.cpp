@@ -216,9 +216,11 @@ void add_health(const HealthInputs& inputs, pb::GetStatus::Reply& status) {
   check_versions(status);
   check_backup(inputs, status);
   auto& problems = *status.mutable_problems();
-  std::stable_partition(problems.pointer_begin(), problems.pointer_end(), [](const auto* problem) {
-    return problem->severity() == pb::SEVERITY_ERROR;
-  });
+  std::sort(problems.pointer_begin(), problems.pointer_end(),
+            [](const auto* left, const auto* right) {
+              return std::pair(right->severity(), left->kind()) <
+                     std::pair(left->severity(), right->kind());
+            });
 }
 
 }  // namespace leasefs::metadata

@@ -83,10 +83,9 @@ Result<std::string> InspectionAttributes::read_directory_page(const Caller& call
   pb::ReadDirectory::Request request;
   *request.mutable_location() = location;
   request.set_start_after(cursor.substr(separator + 1));
-  for (auto next = directory->entries.upper_bound(request.start_after());
-       skipped_count > 0 && next != directory->entries.end(); --skipped_count, ++next) {
-    request.set_start_after(next->first);
-  }
+  const std::vector<NamedInode> skipped_entries =
+      term_.state.entries.list_entries(directory->get_id(), request.start_after(), skipped_count);
+  if (!skipped_entries.empty()) request.set_start_after(skipped_entries.back().name);
   ASSIGN_OR_RETURN(auto page, names_.read_directory(caller, request));
   if (limit_page_size(page, *page.mutable_entries())) page.set_has_more(true);
   return page.SerializeAsString();

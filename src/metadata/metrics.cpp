@@ -1,12 +1,19 @@
 #include "metadata/metrics.h"
 
 #include "common/metric_factory.h"
+#include "metadata/health.h"
 
 namespace leasefs::metadata {
 namespace {
 
 constexpr MetricFactory kFactory{"leasefs_metadata_"};
 constexpr MetricFactory kActivityFactory{"leasefs_"};
+
+prometheus::Gauge& get_problem_gauge(prometheus::Family<prometheus::Gauge>& family,
+                                     const ProblemKind& kind) {
+  return family.Add({{"kind", kind.name},
+                     {"severity", kind.severity == pb::SEVERITY_ERROR ? "critical" : "warning"}});
+}
 
 }  // namespace
 
@@ -51,6 +58,9 @@ Metrics::Metrics(prometheus::Registry& registry)
                                     "Stripes with data and too few in-sync replicas that are up")),
       syncing_replicas(kFactory.add_gauge_family(registry, "syncing_replicas",
                                                  "Replicas that are being copied")),
+      health(kFactory.add_gauge_family(registry, "health", "0 for ok, 1 for warning, 2 for error")),
+      problems(kFactory.add_gauge_family(registry, "problems",
+                                         "1 while `leasefs status` lists a problem of this kind")),
       journal_records(
           kFactory.add_counter(registry, "journal_records", "Records appended to the journal")),
       journal_bytes(
@@ -94,8 +104,20 @@ void Metrics::reset_gauges() {
         &incomplete_files, &data_servers_up}) {
     gauge->Set(0);
   }
-  for (ActiveGauge* gauge : {&data_servers_down, &degraded_stripes, &syncing_replicas}) {
+  for (ActiveGauge* gauge : {&data_servers_down, &degraded_stripes, &syncing_replicas, &health}) {
     gauge->remove_value();
+  }
+  for (const ProblemKind& kind : list_problem_kinds()) {
+    problems.Remove(&get_problem_gauge(problems, kind));
+  }
+}
+
+void Metrics::set_health(const pb::GetStatus::Reply& status) {
+  health.set_value(status.problems().empty() ? pb::SEVERITY_OK : status.problems(0).severity());
+  for (const ProblemKind& kind : list_problem_kinds()) {
+    get_problem_gauge(problems, kind)
+        .Set(static_cast<double>(
+            std::ranges::count(status.problems(), kind.name, &pb::HealthProblem::kind)));
   }
 }
 

@@ -8,6 +8,8 @@
 
 #include <string>
 
+#include "protocol/admin.pb.h"
+
 namespace prometheus {
 class Registry;
 }
@@ -42,6 +44,8 @@ struct Metrics {
   prometheus::Histogram& get_request_histogram(const std::string& method_name);
   // A standby reports 0 for every gauge that is not an ActiveGauge.
   void reset_gauges();
+  // Sets `health` and `problems`.
+  void set_health(const pb::GetStatus::Reply& status);
 
   prometheus::Gauge& is_active;
   prometheus::Gauge& term;
@@ -60,6 +64,8 @@ struct Metrics {
   ActiveGauge data_servers_down;
   ActiveGauge degraded_stripes;
   ActiveGauge syncing_replicas;
+  ActiveGauge health;
+  prometheus::Family<prometheus::Gauge>& problems;  // Absent on a standby too.
 
   prometheus::Counter& journal_records;
   prometheus::Counter& journal_bytes;

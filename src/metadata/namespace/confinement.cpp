@@ -13,11 +13,10 @@ constexpr size_t kMaxCheckedDirectoryCount = 1024;
 bool has_searchable_path(const State& state, const pb::Credentials& credentials,
                          const Inode& inode) {
   if (inode.is_directory()) return can_search_from_root(state, credentials, inode.parent_id);
-  auto link = state.file_links.lower_bound({inode.get_id(), 0});
-  for (size_t count = 0; count < kMaxCheckedDirectoryCount && link != state.file_links.end() &&
-                         link->first.file_id == inode.get_id();
-       ++count, ++link) {
-    if (can_search_from_root(state, credentials, link->first.directory_id)) return true;
+  size_t count = 0;
+  for (const auto& [directory_id, name_count] : inode.name_counts) {
+    if (++count > kMaxCheckedDirectoryCount) break;
+    if (can_search_from_root(state, credentials, directory_id)) return true;
   }
   return false;
 }

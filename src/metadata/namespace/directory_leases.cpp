@@ -62,17 +62,19 @@ void DirectoryLeases::lease_path(const Caller& caller, pb::StatPath::Reply& repl
 // An empty directory is about to be filled. The entries of a listing have no access proofs.
 bool DirectoryLeases::may_lease_listing(const Caller& caller, const Inode& directory) const {
   const State& state = term_.state;
-  const auto is_checkpoint = [&](const auto& entry) {
-    const File* file = state.find_file(entry.second);
+  const auto is_checkpoint = [&](const NamedInode& entry) {
+    const File* file = state.find_file(entry.file_id);
     return file != nullptr && file->size >= kMinCheckpointSize &&
            may_be_checkpoint(state.inodes.at(file->id).attributes.mode(), file->size);
   };
-  return !caller.is_confined() && !directory.entries.empty() && cache_leases_.can_grant() &&
+  return !caller.is_confined() && directory.entry_count > 0 && cache_leases_.can_grant() &&
          is_unchanged(directory.attributes.change_time_ns()) &&
          may_grant(directory.get_id(), Scope::kListing) &&
          check_access(caller.credentials, directory, R_OK | X_OK) &&
          !requires_complete(state, directory) &&
-         std::ranges::none_of(directory.entries, is_checkpoint);
+         std::ranges::none_of(
+             state.entries.list_entries(directory.get_id(), "", directory.entry_count),
+             is_checkpoint);
 }
 
 bool DirectoryLeases::has_listing_lease(ClientId client_id, FileId directory_id) const {

@@ -61,11 +61,9 @@ Result<const File*> find_own_file(const State& state, const Caller& caller,
 
 bool requires_complete(const State& state, const Inode& inode) {
   if (inode.is_directory()) return does_directory_require_complete(state, inode.get_id());
-  for (auto link = state.file_links.lower_bound({inode.get_id(), 0});
-       link != state.file_links.end() && link->first.file_id == inode.get_id(); ++link) {
-    if (does_directory_require_complete(state, link->first.directory_id)) return true;
-  }
-  return false;
+  return std::ranges::any_of(inode.name_counts, [&](const auto& link) {
+    return does_directory_require_complete(state, link.first);
+  });
 }
 
 bool needs_rewrite_check(const State& state, const File& file) {
@@ -215,16 +213,18 @@ std::vector<FileId> IncompleteFileService::find_source_files(
   }
   const Inode& inode = *source->inode;
   // A directory can have far more entries than the cluster has such files, or far fewer.
-  if (inode.entries.size() > state.loss_file_ids.size() + state.writable_file_ids.size()) {
+  if (inode.entry_count > state.loss_file_ids.size() + state.writable_file_ids.size()) {
     std::ranges::set_union(state.loss_file_ids, state.writable_file_ids,
                            std::back_inserter(file_ids));
     std::erase_if(file_ids, [&](FileId file_id) {
-      return !state.file_links.contains({file_id, inode.get_id()});
+      return !state.inodes.at(file_id).name_counts.contains(inode.get_id());
     });
     return file_ids;
   }
   file_ids.push_back(inode.get_id());
-  for (const auto& [name, file_id] : inode.entries) file_ids.push_back(file_id);
+  for (const auto& [name, file_id] :
+       state.entries.list_entries(inode.get_id(), "", inode.entry_count))
+    file_ids.push_back(file_id);
   std::erase_if(file_ids, [&](FileId file_id) {
     return !state.loss_file_ids.contains(file_id) && !state.writable_file_ids.contains(file_id);
   });

@@ -17,7 +17,7 @@ Result<pb::ReadDirectory::Reply> ListingService::read_directory(
   const size_t max_leased_count =
       is_prefetch ? std::min<size_t>(request.max_prefetched_count(), kPageSize) : kPageSize;
   const bool is_listing_leased = request.needs_lease() && request.start_after().empty() &&
-                                 directory->entries.size() <= max_leased_count &&
+                                 directory->entry_count <= max_leased_count &&
                                  directory_leases_.may_lease_listing(caller, *directory);
   pb::ReadDirectory::Reply reply;
   if (is_prefetch && !is_listing_leased) return reply;
@@ -41,12 +41,14 @@ void ListingService::encode_page(const Caller& caller, const Inode& directory,
   const bool shows_attributes =
       !caller.is_confined() || check_access(caller.credentials, directory, X_OK);
   reply.set_parent_id(directory.parent_id);
-  auto position = directory.entries.upper_bound(start_after);
-  for (; position != directory.entries.end() && std::cmp_less(reply.entries_size(), kPageSize);
-       ++position) {
+  std::vector<NamedInode> entries =
+      term_.state.entries.list_entries(directory.get_id(), start_after, kPageSize + 1);
+  reply.set_has_more(entries.size() > kPageSize);
+  if (reply.has_more()) entries.pop_back();
+  for (auto& [name, file_id] : entries) {
     pb::DirectoryEntry& entry = *reply.add_entries();
-    entry.set_name(position->first);
-    const Inode& inode = term_.state.inodes.at(position->second);
+    entry.set_name(std::move(name));
+    const Inode& inode = term_.state.inodes.at(file_id);
     if (shows_attributes) {
       *entry.mutable_attributes() = encode_attributes(term_.state, inode);
     } else {
@@ -54,7 +56,6 @@ void ListingService::encode_page(const Caller& caller, const Inode& directory,
       entry.mutable_attributes()->set_mode(inode.attributes.mode() & S_IFMT);
     }
   }
-  reply.set_has_more(position != directory.entries.end());
 }
 
 void ListingService::add_descendants(const Caller& caller, size_t entry_count,
@@ -64,11 +65,11 @@ void ListingService::add_descendants(const Caller& caller, size_t entry_count,
          (index < 0 ? reply : reply.descendants(index)).entries()) {
       if (!S_ISDIR(entry.attributes().mode())) continue;
       const Inode& directory = term_.state.inodes.at(entry.attributes().file_id());
-      if (directory.entries.size() > std::min(entry_count, kPageSize) ||
+      if (directory.entry_count > std::min(entry_count, kPageSize) ||
           directory_leases_.has_listing_lease(caller.client_id, directory.get_id())) {
         continue;
       }
-      entry_count -= directory.entries.size();  // Also the check visits each entry.
+      entry_count -= directory.entry_count;  // Also the check visits each entry.
       if (!directory_leases_.may_lease_listing(caller, directory)) continue;
       pb::ReadDirectory::Reply& listing = *reply.add_descendants();
       encode_page(caller, directory, {}, listing);

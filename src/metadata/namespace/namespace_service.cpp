@@ -30,7 +30,7 @@ Status check_removal(const pb::Credentials& credentials, const ResolvedPath& pat
   if (!expects_directory && path.inode->is_directory()) {
     return make_error(ErrorCode::kIsDirectory, "\"{}\" is a directory", path.name);
   }
-  if (!path.inode->entries.empty()) {
+  if (path.inode->entry_count != 0) {
     return make_error(ErrorCode::kNotEmpty, "directory \"{}\" is not empty", path.name);
   }
   return {};

@@ -71,8 +71,8 @@ class PathResolver {
       return result;
     }
     result.directory = &directory;
-    if (const FileId* file_id = find_value(directory.entries, result.name)) {
-      result.inode = state_.find_inode(*file_id);
+    if (const FileId file_id = state_.entries.find_entry(directory.get_id(), name)) {
+      result.inode = state_.find_inode(file_id);
     }
     return result;
   }

@@ -46,12 +46,11 @@ Status check_quotas(const State& state, const QuotaKeys& keys, const Usage& adde
 // Returns the directory to which a file is charged after the change of check_link_quotas().
 FileId predict_charged_directory(const State& state, FileId file_id, FileId directory_id,
                                  FileId previous_directory_id) {
-  auto link = state.file_links.lower_bound({file_id, 0});
-  const auto is_own = [&] {
-    return link != state.file_links.end() && link->first.file_id == file_id;
-  };
-  if (is_own() && link->first.directory_id == previous_directory_id && link->second == 1) ++link;
-  return is_own() ? std::min(link->first.directory_id, directory_id) : directory_id;
+  for (const auto& [linked_id, name_count] : state.inodes.at(file_id).name_counts) {
+    if (linked_id != previous_directory_id || name_count > 1)
+      return std::min(linked_id, directory_id);
+  }
+  return directory_id;
 }
 
 // Checks the quotas that `usage` enters when its charge changes.

@@ -114,7 +114,8 @@ Result<std::string> prepare_restored_state(const journal::Backup& backup,
     server.set_boot_id(0);
     server.set_incarnation(state.next_id++);
   }
-  for (auto& [file_id, file] : state.files) {
+  for (FileId file_id = 0; (file_id = state.files.find_next(file_id)) != 0;) {
+    File& file = state.files.at(file_id);
     file.placement.epoch += gap_count * kRestoreEpochGap;
     file.change_count = restore.number() * kRestoreIdGap;  // Above every view of a surviving mount.
     file.has_stale_batches |= !std::exchange(file.aborted_layout_ids, {}).empty();

@@ -11,6 +11,7 @@ namespace {
 // A page needs the indexes of its replicas, which may have to be rebuilt from their logs.
 constexpr Duration kInventoryTimeout = 30min;
 // A server with fewer listed entries gets its next request, so that all servers work at once.
+constexpr size_t kNamesPerPage = 512;
 constexpr size_t kMinBufferedEntryCount = 1024;
 constexpr FileId kEndOfInventory = UINT64_MAX;
 
@@ -82,7 +83,7 @@ Task<Status> RestoreFinisher::fetch_page(Source& source) {
 Task<Status> RestoreFinisher::decide_files() {
   ScanPacer pacer(term_.runtime);
   std::deque<FileId> backup_ids;
-  for (const auto& [file_id, file] : term_.state.files) {
+  for (FileId file_id = 0; (file_id = term_.state.files.find_next(file_id)) != 0;) {
     backup_ids.push_back(file_id);
     if (pacer.count_stripes(1)) co_await pacer.pause_scan();
   }
@@ -147,7 +148,6 @@ void RestoreFinisher::decide_file(FileId file_id, std::span<const ReportedReplic
   }
 }
 
-// Nothing else changes the state during a pending restore, so iterators survive the pauses.
 Task<> RestoreFinisher::remove_lost_names() {
   const State& state = term_.state;
   ScanPacer pacer(term_.runtime);
@@ -156,13 +156,16 @@ Task<> RestoreFinisher::remove_lost_names() {
     const auto [directory_id, prefix] = std::move(directories.back());
     directories.pop_back();
     std::vector<std::pair<std::string, FileId>> lost_entries;
-    for (const auto& [name, file_id] : state.inodes.at(directory_id).entries) {
-      if (state.lost_files.contains(file_id)) {
-        lost_entries.emplace_back(name, file_id);
-      } else if (state.inodes.at(file_id).is_directory()) {
-        directories.emplace_back(file_id, prefix.substr(0, kMaxPathLength + 1) + name + "/");
+    for (auto page = state.entries.list_entries(directory_id, "", kNamesPerPage); !page.empty();
+         page = state.entries.list_entries(directory_id, page.back().name, kNamesPerPage)) {
+      for (const auto& [name, file_id] : page) {
+        if (state.lost_files.contains(file_id)) {
+          lost_entries.emplace_back(name, file_id);
+        } else if (state.inodes.at(file_id).is_directory()) {
+          directories.emplace_back(file_id, prefix.substr(0, kMaxPathLength + 1) + name + "/");
+        }
+        if (pacer.count_stripes(1)) co_await pacer.pause_scan();
       }
-      if (pacer.count_stripes(1)) co_await pacer.pause_scan();
     }
     for (const auto& [name, file_id] : lost_entries) {
       stored::Record record;

@@ -93,7 +93,8 @@ void encode_file(const File& file, absl::flat_hash_set<uint64_t>& ring_ids, stor
 
 void write_inodes(const State& state, SnapshotWriter& writer) {
   absl::flat_hash_set<uint64_t> ring_ids;
-  for (const auto& [file_id, inode] : state.inodes) {
+  for (FileId file_id = 0; (file_id = state.inodes.find_next(file_id)) != 0;) {
+    const Inode& inode = state.inodes.at(file_id);
     if (file_id == kRootId) {
       *writer.add_mutation().mutable_set_attributes() = inode.attributes;
     } else {
@@ -113,8 +114,9 @@ void write_inodes(const State& state, SnapshotWriter& writer) {
 }
 
 void write_entries(const State& state, SnapshotWriter& writer) {
-  for (const auto& [directory_id, directory] : state.inodes) {
-    for (const auto& [name, file_id] : directory.entries) {
+  for (FileId directory_id = 0; (directory_id = state.inodes.find_next(directory_id)) != 0;) {
+    if (!state.inodes.at(directory_id).is_directory()) continue;
+    for (const auto& [name, file_id] : state.entries.list_entries(directory_id, "", SIZE_MAX)) {
       stored::Entry& entry = *writer.add_mutation().mutable_add_entry();
       entry.set_directory_id(directory_id);
       entry.set_name(name);

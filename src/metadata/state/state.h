@@ -13,6 +13,7 @@
 
 #include "common/cluster_clock.h"
 #include "metadata/state/allocation.h"
+#include "metadata/state/entry_table.h"
 #include "metadata/state/id_map.h"
 #include "metadata/state/legacy_records.h"
 #include "metadata/state/lock_table.h"
@@ -38,29 +39,27 @@ inline constexpr uint32_t kFormatVersion = 7;
 // Returns a pointer to the value of `key` in `map`, or null.
 template <typename Map, typename Key>
 auto* find_value(Map& map, const Key& key) {
-  auto position = map.find(key);
-  return position == map.end() ? nullptr : &position->second;
+  if constexpr (requires { map.find_object(key); }) {
+    return map.find_object(key);
+  } else {
+    auto position = map.find(key);
+    return position == map.end() ? nullptr : &position->second;
+  }
 }
 
 struct Inode {
   stored::Attributes attributes;
   uint32_t link_count = 0;
-  FileId parent_id = 0;  // Of a directory; 0 once it is removed.
-  absl::btree_map<std::string, FileId> entries;
+  FileId parent_id = 0;      // Of a directory; 0 once it is removed.
+  uint64_t entry_count = 0;  // Of a directory.
+  // Of any other inode: the number of its names, by directory.
+  absl::btree_map<FileId, uint32_t> name_counts;
   absl::btree_map<std::string, std::string> extended_attributes;
 
   [[nodiscard]] FileId get_id() const { return attributes.file_id(); }
   [[nodiscard]] bool is_directory() const { return S_ISDIR(attributes.mode()); }
   [[nodiscard]] bool is_regular() const { return S_ISREG(attributes.mode()); }
   [[nodiscard]] bool is_symlink() const { return S_ISLNK(attributes.mode()); }
-};
-
-// The names that an inode other than a directory has in one directory.
-struct FileLink {
-  FileId file_id = 0;
-  FileId directory_id = 0;
-
-  auto operator<=>(const FileLink&) const = default;
 };
 
 // The hulls of segments that no layout holds any more, but that old tickets still name.
@@ -199,7 +198,7 @@ struct State {
   uint64_t next_id = kRootId + 1;
   std::vector<stored::Server> servers;
   IdMap<Inode> inodes;
-  absl::btree_map<FileLink, uint32_t> file_links;  // The number of such names.
+  EntryTable entries;
   // An estimate of the snapshot bytes of all inodes, entries and extended attributes.
   uint64_t namespace_bytes = 0;
   IdMap<File> files;

@@ -19,18 +19,14 @@ uint64_t estimate_name_bytes(std::string_view name, std::string_view value = {})
   return kBytesPerName + name.size() + value.size();
 }
 
-// `link` has just entered or left `state.file_links`.
-void toggle_link(State& state, FileLink link) {
-  const auto& links = state.file_links;
-  const auto get_directory_id = [&](auto position) {
-    return position != links.end() && position->first.file_id == link.file_id
-               ? position->first.directory_id
-               : 0;
-  };
-  const auto position = links.lower_bound(link);
-  state.usage.toggle_link(link.file_id, link.directory_id,
-                          {position == links.begin() ? 0 : get_directory_id(std::prev(position)),
-                           get_directory_id(links.upper_bound(link))});
+// `directory_id` has just entered or left the name_counts of `inode`.
+void toggle_link(State& state, const Inode& inode, FileId directory_id) {
+  const auto& counts = inode.name_counts;
+  const auto lower = counts.lower_bound(directory_id);
+  const auto upper = counts.upper_bound(directory_id);
+  state.usage.toggle_link(inode.get_id(), directory_id,
+                          {lower == counts.begin() ? 0 : std::prev(lower)->first,
+                           upper == counts.end() ? 0 : upper->first});
 }
 
 // The inodes without a name that count toward the removed `directory_id` now count where it does.
@@ -53,15 +49,12 @@ void release_unlinked_inodes(State& state, FileId directory_id, Effects& effects
 }  // namespace
 
 FileId find_entry(const State& state, const stored::Entry& entry) {
-  const Inode* directory = state.find_inode(entry.directory_id());
-  const FileId* file_id =
-      directory == nullptr ? nullptr : find_value(directory->entries, entry.name());
-  return file_id == nullptr ? 0 : *file_id;
+  return state.entries.find_entry(entry.directory_id(), entry.name());
 }
 
 Status RecordApplier::create_inode(const stored::CreateInode& change) {
   const FileId file_id = change.attributes().file_id();
-  if (state_.inodes.contains(file_id)) {
+  if (file_id == 0 || state_.inodes.contains(file_id)) {
     return make_error(ErrorCode::kCorrupt, "inode {} exists", file_id);
   }
   Inode inode{.attributes = change.attributes()};
@@ -89,11 +82,13 @@ Status RecordApplier::set_attributes(const stored::Attributes& attributes) {
 Status RecordApplier::add_entry(const stored::Entry& entry) {
   ASSIGN_OR_RETURN(Inode * directory, get_directory(entry));
   ASSIGN_OR_RETURN(Inode * inode, get_inode(entry.file_id()));
-  if (!directory->is_directory() || inode->parent_id != 0 ||
-      !directory->entries.try_emplace(entry.name(), entry.file_id()).second) {
+  if (!directory->is_directory() || inode->parent_id != 0 || entry.name().empty() ||
+      entry.file_id() == 0 || find_entry(state_, entry) != 0) {
     return make_error(ErrorCode::kCorrupt, "inode {} cannot be linked into inode {}",
                       entry.file_id(), entry.directory_id());
   }
+  state_.entries.set_entry(entry.directory_id(), entry.name(), entry.file_id());
+  ++directory->entry_count;
   const UsageUpdate update(state_, entry.file_id());
   ++inode->link_count;
   if (inode->is_directory()) {
@@ -101,9 +96,8 @@ Status RecordApplier::add_entry(const stored::Entry& entry) {
         state_.usage.attach_directory(entry.file_id(), entry.directory_id(), entry.name()));
     inode->parent_id = entry.directory_id();
     ++directory->link_count;
-  } else {
-    const FileLink link{entry.file_id(), entry.directory_id()};
-    if (++state_.file_links[link] == 1) toggle_link(state_, link);
+  } else if (++inode->name_counts[entry.directory_id()] == 1) {
+    toggle_link(state_, *inode, entry.directory_id());
   }
   charge_unlinked_file(entry.file_id(), 0);
   state_.namespace_bytes += estimate_name_bytes(entry.name());
@@ -114,12 +108,14 @@ Status RecordApplier::add_entry(const stored::Entry& entry) {
 
 Status RecordApplier::remove_entry(const stored::Entry& entry) {
   ASSIGN_OR_RETURN(Inode * directory, get_directory(entry));
-  auto removed = directory->entries.extract(entry.name());
-  if (!removed) {
+  const FileId removed_id = find_entry(state_, entry);
+  if (removed_id == 0) {
     return make_error(ErrorCode::kCorrupt, "directory {} lacks the removed entry",
                       entry.directory_id());
   }
-  ASSIGN_OR_RETURN(Inode * inode, get_inode(removed.mapped()));
+  state_.entries.set_entry(entry.directory_id(), entry.name(), 0);
+  --directory->entry_count;
+  ASSIGN_OR_RETURN(Inode * inode, get_inode(removed_id));
   const UsageUpdate update(state_, inode->get_id());
   if (--inode->link_count == 0 || inode->is_directory()) {
     charge_unlinked_file(inode->get_id(), state_.usage.find_quota_directory(entry.directory_id()));
@@ -129,10 +125,9 @@ Status RecordApplier::remove_entry(const stored::Entry& entry) {
     state_.usage.detach_directory(inode->get_id());
     inode->parent_id = 0;
     --directory->link_count;
-  } else if (const FileLink link{inode->get_id(), entry.directory_id()};
-             --state_.file_links[link] == 0) {
-    state_.file_links.erase(link);
-    toggle_link(state_, link);
+  } else if (--inode->name_counts[entry.directory_id()] == 0) {
+    inode->name_counts.erase(entry.directory_id());
+    toggle_link(state_, *inode, entry.directory_id());
   }
   state_.namespace_bytes -= estimate_name_bytes(entry.name());
   update_change_time(*inode);
@@ -181,7 +176,7 @@ Status RecordApplier::delete_inode_if_unused(FileId file_id) {
     return {};
   }
   if (inode->is_directory() ? inode->parent_id != 0 : inode->link_count != 0) return {};
-  if (!inode->entries.empty()) {
+  if (inode->entry_count != 0) {
     return make_error(ErrorCode::kCorrupt, "removed directory {} is not empty", file_id);
   }
   if (inode->is_directory()) release_unlinked_inodes(state_, file_id, effects_);

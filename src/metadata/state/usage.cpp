@@ -13,8 +13,7 @@ FileId find_charged_directory(const State& state, const Inode& inode) {
   if (inode.is_directory() && inode.parent_id != 0) {
     return inode.get_id() == kRootId ? 0 : inode.parent_id;
   }
-  if (!inode.is_directory() && inode.link_count > 0)
-    return state.file_links.lower_bound({inode.get_id(), 0})->first.directory_id;
+  if (!inode.is_directory() && inode.link_count > 0) return inode.name_counts.begin()->first;
   const FileId* directory_id = find_value(state.usage.unlinked_file_directories, inode.get_id());
   return directory_id != nullptr ? *directory_id : 0;
 }

@@ -32,11 +32,9 @@ bool has_mixed_quotas(const State& state, FileId file_id, FileId directory_id) {
   if (previous != nullptr && previous->has_mixed_quotas()) return true;
   if (state.usage.get_limits().empty()) return false;
   const FileId quota_id = state.usage.find_quota_directory(directory_id);
-  for (auto link = state.file_links.lower_bound({file_id, 0});
-       link != state.file_links.end() && link->first.file_id == file_id; ++link) {
-    if (state.usage.find_quota_directory(link->first.directory_id) != quota_id) return true;
-  }
-  return false;
+  return std::ranges::any_of(state.inodes.at(file_id).name_counts, [&](const auto& link) {
+    return state.usage.find_quota_directory(link.first) != quota_id;
+  });
 }
 
 // True if someone other than root and `caller_id` can read or search the `existing` directory who

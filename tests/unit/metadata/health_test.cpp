@@ -8,9 +8,9 @@
 namespace leasefs::metadata {
 namespace {
 
-using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::UnorderedElementsAre;
 
 class HealthTest : public testing::Test {
  protected:
@@ -60,19 +60,19 @@ TEST_F(HealthTest, NewClusterHasNoProblem) {
 
 TEST_F(HealthTest, StoreThatHasNotBeenReadIsNotHealthy) {
   inputs_.store = {};
-  EXPECT_THAT(list_kinds(), ElementsAre("no_standby", "backup_overdue"));
+  EXPECT_THAT(list_kinds(), UnorderedElementsAre("no_standby", "backup_overdue"));
 }
 
 TEST_F(HealthTest, StandbyMustFollowThisTermWithoutLag) {
   inputs_.store.servers[1].leader_time -= Duration(4s).count();
-  EXPECT_THAT(list_kinds(), ElementsAre("metadata_server_down"));
+  EXPECT_THAT(list_kinds(), UnorderedElementsAre("metadata_server_down"));
   inputs_.store.servers[2].term = 1;
-  EXPECT_THAT(list_kinds(), ElementsAre("no_standby", "metadata_server_down"));
+  EXPECT_THAT(list_kinds(), UnorderedElementsAre("no_standby", "metadata_server_down"));
 }
 
 TEST_F(HealthTest, BackupIsDueADayAfterThePreviousOneOrTheStart) {
   inputs_.wall_time_ns += Duration(27h).count();
-  EXPECT_THAT(list_kinds(), ElementsAre("backup_overdue"));
+  EXPECT_THAT(list_kinds(), UnorderedElementsAre("backup_overdue"));
   EXPECT_FALSE(evaluate_health().has_backup_age_ns());
   inputs_.store.backup_time_ns = kNow;
   EXPECT_THAT(evaluate_health().problems(0).description(), HasSubstr("27 hours"));
@@ -89,15 +89,19 @@ TEST_F(HealthTest, EachDataServerFaultHasItsKindAndErrorsComeFirst) {
   status_.mutable_data_servers(4)->set_version("0.0.1");
   status_.set_degraded_stripe_count(2);
   status_.set_unreadable_stripe_count(1);
-  EXPECT_THAT(list_kinds(), ElementsAre("unreadable_stripes", "disk_failed", "degraded_stripes",
-                                        "data_server_down", "data_server_impaired",
-                                        "data_server_nearly_full", "mixed_versions"));
+  EXPECT_THAT(list_kinds(),
+              UnorderedElementsAre("unreadable_stripes", "disk_failed", "degraded_stripes",
+                                   "data_server_down", "data_server_impaired",
+                                   "data_server_nearly_full", "mixed_versions"));
+  const pb::GetStatus::Reply status = evaluate_health();
+  EXPECT_TRUE(
+      std::ranges::is_sorted(status.problems(), std::greater(), &pb::HealthProblem::severity));
 }
 
 TEST_F(HealthTest, OneProblemCoversManyServers) {
   for (auto& server : *status_.mutable_data_servers()) server.set_state("down");
   status_.mutable_data_servers(0)->set_state("drained");
-  EXPECT_THAT(list_kinds(), ElementsAre("no_data_server", "data_server_down"));
+  EXPECT_THAT(list_kinds(), UnorderedElementsAre("no_data_server", "data_server_down"));
   EXPECT_THAT(evaluate_health().problems(1).description(), HasSubstr("and 2 more"));
 }
 
@@ -106,21 +110,22 @@ TEST_F(HealthTest, ReportsTheSizeOfTheMetadataAndOfEtcd) {
   inputs_.usage.used_bytes = inputs_.usage.capacity_bytes / 100 * 59;
   EXPECT_THAT(list_kinds(), IsEmpty());
   inputs_.usage.used_bytes = inputs_.usage.capacity_bytes / 100 * 61;
-  EXPECT_THAT(list_kinds(), ElementsAre("metadata_nearly_full"));
+  EXPECT_THAT(list_kinds(), UnorderedElementsAre("metadata_nearly_full"));
   inputs_.usage.used_bytes = inputs_.usage.capacity_bytes / 100 * 76;
-  EXPECT_THAT(list_kinds(), ElementsAre("metadata_full"));
+  EXPECT_THAT(list_kinds(), UnorderedElementsAre("metadata_full"));
   inputs_.usage.used_bytes = 0;
   inputs_.namespace_bytes = inputs_.usage.get_state_limit() / 100 * 81;
-  EXPECT_THAT(list_kinds(), ElementsAre("metadata_nearly_full"));
+  EXPECT_THAT(list_kinds(), UnorderedElementsAre("metadata_nearly_full"));
   inputs_.namespace_bytes = inputs_.usage.get_state_limit();
-  EXPECT_THAT(list_kinds(), ElementsAre("metadata_full"));
+  EXPECT_THAT(list_kinds(), UnorderedElementsAre("metadata_full"));
 }
 
 TEST_F(HealthTest, ReportsRestoresIncompleteFilesAndEtcdMembers) {
   status_.set_is_restoring(true);
   inputs_.incomplete_file_count = 1;
   inputs_.store.members[0].problem = "alarm:NOSPACE";
-  EXPECT_THAT(list_kinds(), ElementsAre("restoring", "incomplete_files", "etcd_member_impaired"));
+  EXPECT_THAT(list_kinds(),
+              UnorderedElementsAre("restoring", "incomplete_files", "etcd_member_impaired"));
 }
 
 }  // namespace

@@ -76,7 +76,8 @@ void scan_stripe(const File& file, uint32_t stripe, absl::FunctionRef<bool(Serve
 
 Summary scan_state(const State& state, absl::FunctionRef<bool(ServerId)> is_up) {
   Summary summary;
-  for (const auto& [file_id, file] : state.files) {
+  for (FileId file_id = 0; (file_id = state.files.find_next(file_id)) != 0;) {
+    const File& file = state.files.at(file_id);
     for (uint32_t stripe = 0; stripe < file.stripes.size(); ++stripe) {
       scan_stripe(file, stripe, is_up, summary);
     }
@@ -124,6 +125,14 @@ class ReplicaIndexTest : public testing::Test {
       }
     }
     return state_.encode_stored_placement(placement);
+  }
+
+  const File& draw_file() {
+    FileId file_id = 0;
+    for (uint64_t count = random_.draw_integer(1, state_.files.size()); count > 0; --count) {
+      file_id = state_.files.find_next(file_id);
+    }
+    return state_.files.at(file_id);
   }
 
   void add_creation() {
@@ -210,7 +219,7 @@ TEST_F(ReplicaIndexTest, EqualsAScanAfterManyRecordsWithoutAQuery) {
     if (state_.files.size() < (step < 2500 ? 5 : 200)) {
       add_creation();
     } else {
-      add_change(random_.draw_element(state_.files).second);
+      add_change(draw_file());
     }
     record_.set_format_version(kFormatVersion);
     ASSERT_TRUE(apply_record(state_, std::exchange(record_, {})));
@@ -223,7 +232,7 @@ TEST_F(ReplicaIndexTest, EqualsAScanAfterEachRecordAndAfterASnapshot) {
     if (state_.files.size() < 20) {
       add_creation();
     } else {
-      add_change(random_.draw_element(state_.files).second);
+      add_change(draw_file());
     }
     record_.set_format_version(kFormatVersion);
     const Result<Effects> effects = apply_record(state_, std::exchange(record_, {}));
