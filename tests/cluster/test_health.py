@@ -22,7 +22,7 @@ def wait_for_problems(cluster, *expected_kinds):
         if kinds - MACHINE_KINDS != set(expected_kinds):
             return None
         page = fetch_metrics_page(cluster, status["active_metadata_server"])
-        gauge_kinds = re.findall(r'^leasefs_metadata_problems{kind="(\w+)".* 1$', page, re.MULTILINE)
+        gauge_kinds = re.findall(r'(?m)^leasefs_metadata_problems{kind="(\w+)".* 1$', page)
         has_health = f"\nleasefs_metadata_health {result.returncode}\n" in page
         return set(gauge_kinds) == kinds and has_health and status
 
@@ -37,7 +37,8 @@ def test_health_follows_standbys_and_etcd_members(cluster):
     status = wait_for_problems(cluster)
     assert list_states(status["metadata_servers"]) == ["active", "standby", "standby"]
     version = cluster.run_command("--version").stdout.split()[1]
-    assert {row["version"] for row in status["metadata_servers"] + status["data_servers"]} == {version}
+    servers = status["metadata_servers"] + status["data_servers"]
+    assert {row["version"] for row in servers} == {version}
     assert status["capacity_bytes"] == sum(row["capacity_bytes"] for row in status["data_servers"])
     assert cluster.run_command("status").stdout.startswith("health: ")
 
@@ -53,8 +54,9 @@ def test_health_follows_standbys_and_etcd_members(cluster):
     assert "no metadata server is named mds9" in result.stderr
 
     cluster.kill_nodes("etcd0")
-    wait_until(lambda: list_states(wait_for_problems(cluster, "etcd_member_impaired")["etcd_members"])
-               == ["down", "follower", "leader"], "the other members have a leader")
+    wait_until(
+        lambda: list_states(wait_for_problems(cluster, "etcd_member_impaired")["etcd_members"])
+        == ["down", "follower", "leader"], "the other members have a leader")
 
 
 def test_health_follows_data_servers_and_backups(start_cluster, work_directory):
