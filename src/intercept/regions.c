@@ -12,6 +12,8 @@ enum {
   kMaxRegionCount = 32,
   kDescriptorCount = 2,  // The region and the credits.
   kMinAllocatedSize = 16 * 1024,
+  // The mount has released a region whose authorization has been expired for this long.
+  kIdleTimeoutNs = 100000000,
 };
 
 struct RegionTable {
@@ -111,6 +113,21 @@ static struct Region* acquire_unused_entry(void) {
   return unused;
 }
 
+// For a full table. The mount keeps the published records of a region that is unmapped.
+static struct Region* acquire_idle_entry(void) {
+  const int64_t min_expiry = read_clock() - kIdleTimeoutNs;
+  for (size_t index = 0; index < count_used_entries(); ++index) {
+    struct Region* region = &table->entries[index];
+    if (!try_acquire(region)) continue;
+    if (region->key == 0 || LOAD_RELAXED(region->header->authorization.expiry) < min_expiry) {
+      unmap_region(region);
+      return region;
+    }
+    release_region(region);
+  }
+  return NULL;
+}
+
 // Returns -1 after a failure.
 static int create_listener(uint64_t socket_id) {
   const int listener =
@@ -179,7 +196,9 @@ struct Region* attach_region(const struct OpenFile* file, struct leasefs_interce
                              int* error_number) {
   request->operation = LEASEFS_INTERCEPT_QUERY;
   *error_number = send_request(file->descriptor, request);
-  struct Region* region = *error_number == 0 ? acquire_unused_entry() : NULL;
+  if (*error_number != 0) return NULL;
+  struct Region* region = acquire_unused_entry();
+  if (region == NULL) region = acquire_idle_entry();
   if (region == NULL) return NULL;
   *error_number = request_memory(file->descriptor, request, region);
   if (*error_number != 0) {

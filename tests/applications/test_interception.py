@@ -115,6 +115,17 @@ def test_fsync_commits_the_staged_writes_of_another_process(machines):
         assert (machines.paths[1] / "file").stat().st_size == (100 << 20) + 4
 
 
+def test_idle_regions_of_open_descriptors_are_replaced(machines):
+    """A process has 32 regions."""
+    with start_writer(machines.paths[0] / "file") as writer:
+        for index in range(40):
+            path = machines.paths[0] / str(index)
+            execute_successfully(
+                writer, f"writer = RecordWriter(os.open('{path}', os.O_WRONLY | os.O_CREAT))",
+                "__import__('time').sleep(0.01); writer.write_series()")
+    assert count_valid_records(machines.paths[1] / "0") > 0
+
+
 def test_process_that_overwrites_its_memory_loses_no_write_of_another(machines):
     """The faulty writer's own records may get any content, so the other's lie beyond them."""
     first_index = 2 * MAX_SERIES_LENGTH
