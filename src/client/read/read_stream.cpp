@@ -213,6 +213,12 @@ std::vector<ByteRange> ReadStream::predict_ranges(ByteRange limit, uint64_t max_
   }
   distance = std::min(distance, max_distance);
   if (distance < read_length_) return ranges;
+  // A sequential stream shares a READ only with one that reads the same bytes.
+  const WritePattern& first = patterns_.front();
+  if (distance_factor > 1 && first.row_length == kMaxFileSize &&
+      first.window.offset + distance * distance_factor < limit.offset) {
+    return ranges;
+  }
   const uint64_t max_length = std::min(std::max(distance / 2, read_length_), kMaxRangeSize);
   WritePatterns patterns = patterns_;
   for (uint64_t byte_count = queued_bytes_ - read_position_;

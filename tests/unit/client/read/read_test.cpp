@@ -286,6 +286,29 @@ TEST_F(ReadTest, InterleavedDescriptorsShareTheirPrefetches) {
   EXPECT_LT(range_count, record_count / 4);
 }
 
+TEST_F(ReadTest, SequentialDescriptorPrefetchesNothingForADistantOne) {
+  constexpr uint64_t kSecondSegmentOffset = 2 * kMiB;
+  const auto count_first_segment_ranges = [this] {
+    simulator.run_for(10ms);
+    size_t range_count = 0;
+    for (const ScriptedDataServer& server : data_servers) {
+      for (const auto& request : server.get_requests<pb::Read>()) {
+        for (const uint64_t offset : request.offsets()) {
+          range_count += offset < kSecondSegmentOffset ? 1 : 0;
+        }
+      }
+    }
+    return range_count;
+  };
+  for (uint64_t offset = 0; offset < 10'000; offset += 1000) expect_bytes(offset, 1000);
+  const size_t range_count = count_first_segment_ranges();
+  reader = open_file(session, false);
+  for (uint64_t offset = 0; offset < 10'000; offset += 1000) {
+    expect_bytes(kSecondSegmentOffset + offset, 1000);
+  }
+  EXPECT_EQ(count_first_segment_ranges(), range_count);
+}
+
 TEST_F(ReadTest, MixedPatternsReturnTheRightBytes) {
   for (int run = 0; run < 200; ++run) {
     const size_t length = 1 + metadata.node.generate_random() % (size_t{2} << run % 17);
