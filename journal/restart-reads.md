@@ -44,6 +44,14 @@ verifies and copies each byte: on the idle machine, 1 MiB calls reached 4.2 GB/s
 
 Not done: hits without the lock in the cache of small files, and on writable descriptors.
 
+### Sequential readers of distant segments
+
+Behind 200 us, 16 ranks on 4 mounts read their slices of 16 MiB 19% slower after that change ([time-table.md](time-table.md#on-one-machine)). The relay of that round trip is the limit, so the bytes on it count.
+Each prefetch also filled the queues of the mount's other ranks to twice their distance, although sequential readers of different segments share no READ. Those bytes are wasted at the end of each slice.
+Such a stream is now left alone. For 1 GiB of file data, the link carried 1.187 and 1.190 GiB before, and 1.119 twice afterwards. The rates on that loaded machine showed nothing.
+
+The remaining 12% are the distance of an eighth of the run. Not tried: ending the prefetch where the run of an earlier file ended.
+
 ## The probe
 
 A read needs an upper bound of the cluster time from some instant during the call. The data server already obtains one to check the ticket, so in commit 902a8da its reply carried it, and only a call that

@@ -43,11 +43,14 @@ others have finished, because they need that lock.
 Ranks with different numbers of writes still cause one commit for each number. Writes that extend the file never wait, because their lock is exclusive.
 
 The runs with `leasefs run` had 64 ranks per process. A process has 32 regions, which the first file keeps, so most calls were system calls with additional ioctls. The benchmark's default is one process per core, so that
-probably held on the 303 machines too. Use `--clients-per-process 1`.
+probably held on the 303 machines too. Use `--clients-per-process 1`. A process now replaces its idle regions, which was not timed.
 
 ## What failed
 
 A client whose send window is half full gains nothing from a stamp lease, so a rule skipped its renewals if the calls would keep their rate. 32 mounts with one rank, limited to 2 Gbit/s, sent 158, 160 and 157
 requests, against 157, 163 and 156. It was removed. The likely cause is that calls run, and ask for a renewal, just when the window has room.
+
+Staging calls above 16 KiB only from the 64th on should spare a short strided file the setup of its regions. On a loaded machine, 128 ranks wrote 537, 560 and 369 MiB/s with that rule, 554, 731 and 511 without it,
+and 511, 523 and 509 without the library. It was dropped, and the slowdown in [interception.md](interception.md#results) did not show.
 
 No design lets every disjoint pattern skip the wait; [staging-buffers.md](staging-buffers.md#the-unstructured-mesh) has the argument.
