@@ -28,10 +28,13 @@ FileLag measure_file_lag(const SpaceLedger& ledger, const File& file, ServerId s
     const uint32_t data_shard_count = file.placement.scheme.data_shard_count;
     const uint32_t in_sync_count =
         std::ranges::count_if(placement.replicas, &ReplicaPlacement::is_in_sync);
+    // A shard that commits do not need is retired without a replacement.
+    const bool needs_copy = !file.placement.scheme.is_erasure_coded() ||
+                            in_sync_count <= file.placement.scheme.get_commit_count();
     const ReplicaLag lag{
         .stripe = stripe,
         .lag_bytes = own.is_in_sync() ? subtract_saturating(max_bytes, own_bytes) : 0,
-        .copy_bytes = max_bytes * data_shard_count,
+        .copy_bytes = needs_copy ? max_bytes * data_shard_count : 0,
         .is_required = own.is_in_sync() && in_sync_count <= data_shard_count};
     result.replicas.push_back(lag);
     result.lag_bytes += lag.lag_bytes;
@@ -46,7 +49,6 @@ ServerLag measure_server_lag(const Term& term, ServerId server_id, size_t up_cou
   ServerLag result;
   double weighted_bytes = 0;
   double total_bytes = 0;
-  size_t total_count = 0;
   for (const FileId file_id : term.state.written_file_ids | std::views::take(kMaxLagFileCount)) {
     const File& file = term.state.files.at(file_id);
     FileLag lag = measure_file_lag(term.space_ledger, file, server_id);
@@ -59,7 +61,7 @@ ServerLag measure_server_lag(const Term& term, ServerId server_id, size_t up_cou
       weighted_bytes += static_cast<double>(replica.lag_bytes) * replica.copy_bytes;
       total_bytes += replica.copy_bytes;
     }
-    total_count += lag.replicas.size();
+    result.total_replica_count += lag.replicas.size();
     if (lag.lag_bytes > 0) {
       result.lag_bytes += lag.lag_bytes;
       result.replica_count += lag.replicas.size();
@@ -68,7 +70,8 @@ ServerLag measure_server_lag(const Term& term, ServerId server_id, size_t up_cou
     result.files.push_back(std::move(lag));
   }
   if (result.lag_bytes > 0) {
-    result.move_bytes = std::max(weighted_bytes / result.lag_bytes, total_bytes / total_count);
+    result.move_bytes =
+        std::max(weighted_bytes / result.lag_bytes, total_bytes / result.total_replica_count);
   }
   return result;
 }

@@ -26,6 +26,7 @@ struct FileLag {
 struct ServerLag {
   std::vector<FileLag> files;
   uint64_t lag_bytes = 0;
+  size_t total_replica_count = 0;
   // These two cover the files with a lag.
   size_t replica_count = 0;
   double mean_replica_count = 0;

@@ -11,8 +11,13 @@ namespace leasefs::metadata {
 namespace {
 
 constexpr Duration kSlownessCheckInterval = 250ms;
-// The cost of a move besides its copy: a new epoch repeats the WRITEs of all writers of the file.
+// The cost of a move besides its copy: its notices, repeated WRITEs and CONFIRMs, and a margin for
+// the errors of the estimates.
 constexpr double kEpochCostSeconds = 1.5;
+// A lag can also be garbage that only the other replicas have, but then no queue lasts this long.
+constexpr double kMinTailSeconds = 1;
+// A server with less than this share of the reference rate, and no queue, counts as idle.
+constexpr double kMaxIdleShare = 0.25;
 // The servers that take over receive at least this much more, so a smaller deficit gains nothing.
 constexpr double kMinTargetLoadIncrease = 0.1;
 // Twice the interval of the heartbeats, whose phases differ between the replicas of a stripe.
@@ -38,6 +43,10 @@ constexpr double kMaxSampleSeconds = 3;
 constexpr Duration kMaxOutageRecoveryDuration = 10s;
 // Bounds the time of one check. The slowest servers are measured first.
 constexpr size_t kMaxLagStepCount = 200'000;
+
+double compute_share(double relative_rate) {
+  return relative_rate < kMinRelativeRate ? 0 : std::min(relative_rate, 1.0);
+}
 
 }  // namespace
 
@@ -74,6 +83,15 @@ double SlowServerDetector::compute_reference_rate() const {
   return *median;
 }
 
+bool SlowServerDetector::are_most_servers_idle(double reference_rate) const {
+  const size_t idle_count =
+      std::ranges::count_if(servers_.get_servers(), [&](const RegisteredServer& server) {
+        return server.is_up() && !server.activity.has_queue() &&
+               server.activity.get_rate() < kMaxIdleShare * reference_rate;
+      });
+  return 2 * idle_count > servers_.count_servers(Health::kUp);
+}
+
 std::vector<SlowServerDetector::Suspect> SlowServerDetector::update_accounts(
     double reference_rate) {
   std::vector<const RegisteredServer*> servers;
@@ -89,10 +107,12 @@ std::vector<SlowServerDetector::Suspect> SlowServerDetector::update_accounts(
   });
   std::vector<Suspect> suspects;
   size_t step_count = 0;
+  const bool is_cluster_idle = are_most_servers_idle(reference_rate);
   for (const RegisteredServer* server : servers) {
     const WriteActivity& activity = server->activity;
     const WriteActivity::Progress progress = activity.get_progress();
-    auto& [previous, episode] = accounts_.try_emplace(server->id, progress).first->second;
+    auto& [previous, episode, tail_seconds] =
+        accounts_.try_emplace(server->id, progress).first->second;
     const double seconds = progress.seconds - previous.seconds;
     const double byte_count = progress.byte_count - previous.byte_count;
     previous = progress;
@@ -126,10 +146,13 @@ std::vector<SlowServerDetector::Suspect> SlowServerDetector::update_accounts(
     } else {
       episode.lost_seconds -= seconds * kRecoveryRate;
     }
-    if (episode.lost_seconds <= 0) {
-      episode = {};
-    } else if (is_lagging && lag.lag_bytes > 0) {
-      suspects.push_back({server, std::move(lag), episode});
+    const bool is_awaited = is_lagging && lag.lag_bytes > 0;
+    // A silent server is left to the account and to the reports.
+    const bool is_tail = is_awaited && is_cluster_idle && byte_count > 0;
+    tail_seconds = is_tail ? tail_seconds + seconds : 0;
+    if (episode.lost_seconds <= 0) episode = {};
+    if (is_awaited && (episode.lost_seconds > 0 || tail_seconds >= kMinTailSeconds)) {
+      suspects.push_back({server, std::move(lag), episode, tail_seconds >= kMinTailSeconds});
     }
   }
   return suspects;
@@ -149,6 +172,7 @@ void SlowServerDetector::relieve_servers(std::vector<Suspect> suspects, double r
         });
     const size_t group_size = 2 * members.size() > up_count ? members.size() : 1;
     for (size_t index = 0; index < members.size(); index += group_size) {
+      if (group_size == 1 && relieve_tail(members[index], reference_rate, moved_stripes)) continue;
       Episode& episode = members[index].episode;
       if (group_size < up_count && group_size == 1 && episode.gap_seconds >= kMinSilenceSeconds) {
         episode.error_seconds += kReportDelaySeconds;
@@ -171,12 +195,52 @@ double SlowServerDetector::estimate_noise_seconds(uint32_t domain_index) const {
   return kNoiseFactor * lost_seconds[rank];
 }
 
+bool SlowServerDetector::suggests_congestion(std::span<const Suspect> group) const {
+  const LocalTime now = term_.runtime.get_time();
+  return indicates_congestion(servers_.get_servers(), [&](const RegisteredServer& server) {
+    return now < server.slow_until || std::ranges::count(group, &server, &Suspect::server) > 0;
+  });
+}
+
+bool SlowServerDetector::relieve_tail(const Suspect& suspect, double reference_rate,
+                                      StripeSet& moved_stripes) {
+  if (!suspect.is_tail) return false;
+  std::vector<std::pair<FileId, ReplicaLag>> replicas;
+  double lag_bytes = 0;
+  for (const FileLag& file : suspect.lag.files) {
+    for (const ReplicaLag& replica : file.replicas) {
+      if (replica.is_required || moved_stripes.contains({file.file_id, replica.stripe})) continue;
+      replicas.emplace_back(file.file_id, replica);
+      lag_bytes += replica.lag_bytes;
+    }
+  }
+  // The server needs this long even if it recovers now.
+  const double lag_seconds = lag_bytes / reference_rate;
+  if (lag_seconds <= kEpochCostSeconds + suspect.lag.move_bytes / reference_rate ||
+      suggests_congestion({&suspect, 1})) {
+    return false;
+  }
+  std::ranges::sort(replicas, std::greater(),
+                    [](const auto& entry) { return entry.second.lag_bytes; });
+  const double relative_rate = suspect.server->activity.get_rate() / reference_rate;
+  size_t moved_count = 0;
+  for (const auto& [file_id, replica] : replicas) {
+    if (lag_bytes <= relative_rate * suspect.lag.move_bytes) break;
+    lag_bytes -= replica.lag_bytes;
+    moved_stripes.emplace(file_id, replica.stripe);
+    on_move_(file_id, replica.stripe, suspect.server->id);
+    ++moved_count;
+  }
+  record_verdict(suspect, relative_rate, lag_seconds, moved_count);
+  return moved_count > 0;
+}
+
 void SlowServerDetector::judge_group(std::span<Suspect> group, double reference_rate,
                                      StripeSet& moved_stripes) {
   double gain_seconds = 0;
   double byte_count = 0;
   double reference_byte_count = 0;
-  for (const auto& [server, lag, episode] : group) {
+  for (const auto& [server, lag, episode, is_tail] : group) {
     // The errors of the members are independent, so their mean shrinks with the root of the count.
     gain_seconds += episode.lost_seconds - episode.error_seconds / std::sqrt(group.size()) -
                     kEpochCostSeconds - lag.move_bytes / reference_rate;
@@ -184,13 +248,9 @@ void SlowServerDetector::judge_group(std::span<Suspect> group, double reference_
     reference_byte_count += episode.reference_byte_count;
   }
   const RegisteredServer* first = group.front().server;
-  const LocalTime now = term_.runtime.get_time();
-  const auto is_slow = [&](const RegisteredServer& server) {
-    return now < server.slow_until || std::ranges::count(group, &server, &Suspect::server) > 0;
-  };
   if (gain_seconds <= 0 ||
       gain_seconds <= estimate_noise_seconds(first->domain_index) * group.size() ||
-      indicates_congestion(servers_.get_servers(), is_slow)) {
+      suggests_congestion(group)) {
     return;
   }
   const double relative_rate = byte_count / reference_byte_count;
@@ -199,7 +259,9 @@ void SlowServerDetector::judge_group(std::span<Suspect> group, double reference_
   if (group.size() == 1) return;
   // Behind a slow link, a server may not know of the WRITEs that are on their way to it.
   for (const RegisteredServer& server : servers_.get_servers()) {
-    if (server.domain_index != first->domain_index || !server.is_up() || is_slow(server) ||
+    if (server.domain_index != first->domain_index || !server.is_up() ||
+        term_.runtime.get_time() < server.slow_until ||
+        std::ranges::count(group, &server, &Suspect::server) > 0 ||
         2 * server.activity.get_rate() > (1 + relative_rate) * reference_rate) {
       continue;
     }
@@ -215,18 +277,18 @@ void SlowServerDetector::relieve_server(Suspect& suspect, double relative_rate,
                                         double reference_rate, StripeSet& moved_stripes) {
   const ServerId server_id = suspect.server->id;
   if (Account* account = find_value(accounts_, server_id)) account->episode = {};
-  const double share = relative_rate < kMinRelativeRate ? 0 : relative_rate;
-  const double max_small_bytes =
-      std::max(suspect.lag.move_bytes / 2, kEpochCostSeconds * reference_rate);
-  size_t total_count = 0;
+  const double share = compute_share(relative_rate);
+  const double max_small_bytes = kEpochCostSeconds * reference_rate;
   size_t moved_count = 0;
   // Each file gives up its part, since files may be written one after the other. The remainder
   // carries over to the next file. The initial value rounds in favour of staying.
   double allowed_count = share / 2;
   for (FileLag& file : suspect.lag.files) {
-    total_count += file.replicas.size();
-    // A large file without a lag is probably finished, and its copies would gain nothing.
-    if (file.lag_bytes == 0 && file.max_copy_bytes > max_small_bytes) continue;
+    // A large file without a lag is probably finished. If files are large, the next one starts
+    // late, when the server may have recovered, and a verdict of its own costs it little.
+    if (file.lag_bytes == 0 &&
+        std::max<double>(file.max_copy_bytes, suspect.lag.move_bytes) > max_small_bytes)
+      continue;
     allowed_count += kKeptShare * share * file.mean_replica_count;
     const auto kept_count = std::min(file.replicas.size(), static_cast<size_t>(allowed_count));
     allowed_count -= std::floor(allowed_count);
@@ -238,20 +300,30 @@ void SlowServerDetector::relieve_server(Suspect& suspect, double relative_rate,
     std::ranges::sort(file.replicas, {}, [](const ReplicaLag& replica) {
       return std::tuple(replica.lag_bytes == 0, replica.copy_bytes, replica.stripe);
     });
-    file.replicas.resize(std::min(file.replicas.size(), excess_count));
-    for (const ReplicaLag& replica : file.replicas) {
+    for (size_t index = 0; const ReplicaLag& replica : file.replicas) {
+      if (index++ >= excess_count && (replica.lag_bytes == 0 || replica.copy_bytes > 0)) continue;
+      ++moved_count;
       moved_stripes.emplace(file.file_id, replica.stripe);
       on_move_(file.file_id, replica.stripe, server_id);
     }
-    moved_count += file.replicas.size();
   }
+  record_verdict(suspect, relative_rate, suspect.episode.lost_seconds, moved_count);
+}
+
+void SlowServerDetector::record_verdict(const Suspect& suspect, double relative_rate,
+                                        double lost_seconds, size_t moved_count) {
   if (moved_count == 0) return;
+  const ServerId server_id = suspect.server->id;
+  if (Account* account = find_value(accounts_, server_id)) {
+    account->episode = {};
+    account->tail_seconds = 0;
+  }
   spdlog::warn(
       "data server {} is slower than the others: it has written at {:.0f}% of their rate and lost "
       "{:.1f} s, so {} of its {} written replicas move",
-      term_.state.get_server(server_id).name(), 100 * relative_rate, suspect.episode.lost_seconds,
-      moved_count, total_count);
-  servers_.get_failure_detector().mark_slow(server_id, share);
+      term_.state.get_server(server_id).name(), 100 * relative_rate, lost_seconds, moved_count,
+      suspect.lag.total_replica_count);
+  servers_.get_failure_detector().mark_slow(server_id, compute_share(relative_rate));
 }
 
 }  // namespace leasefs::metadata
