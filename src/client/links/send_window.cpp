@@ -9,6 +9,8 @@ constexpr Duration kTargetLatency = 400ms;
 // Small batches share a RESERVE and packets only if several wait for the same one of hundreds of
 // servers. So a batch below this size counts less than its bytes, down to a quarter.
 constexpr uint64_t kFullWeightBytes = 256 * kKiB;
+// Bounds what a commit or a recall has to await from a slow server. See journal/slow-servers.md.
+constexpr uint64_t kMaxStragglerWindowCount = 3;
 
 uint64_t compute_weight(uint64_t byte_count) {
   const uint64_t factor = std::clamp(byte_count, kFullWeightBytes / 4, kFullWeightBytes);
@@ -30,6 +32,19 @@ void SendWindow::add_backlog(uint64_t byte_count) {
 void SendWindow::remove_backlog(uint64_t byte_count) {
   backlog_bytes_ -= compute_weight(byte_count);
   acknowledged_bytes_.add_value(compute_weight(byte_count), runtime_.get_time());
+}
+
+void SendWindow::add_straggler(uint64_t byte_count) {
+  straggler_bytes_ += compute_weight(byte_count);
+}
+
+void SendWindow::remove_straggler(uint64_t byte_count) {
+  straggler_bytes_ -= compute_weight(byte_count);
+}
+
+uint64_t SendWindow::get_backlog_bytes() const {
+  if (straggler_bytes_ == 0) return backlog_bytes_;
+  return backlog_bytes_ - std::min(straggler_bytes_, kMaxStragglerWindowCount * get_size());
 }
 
 }  // namespace leasefs::client

@@ -21,11 +21,17 @@ class SendWindow {
   // call is for one batch.
   void add_backlog(uint64_t byte_count);
   void remove_backlog(uint64_t byte_count);
-  [[nodiscard]] uint64_t get_backlog_bytes() const { return backlog_bytes_; }
+  // A batch of the backlog *straggles* from the acknowledgement of its first mirror, or of enough
+  // shards to decode it, until the last one.
+  void add_straggler(uint64_t byte_count);
+  void remove_straggler(uint64_t byte_count);
+  // Omits stragglers up to a limit, so that a slow or dead server does not stop the other links.
+  [[nodiscard]] uint64_t get_backlog_bytes() const;
 
  private:
   Runtime& runtime_;
   uint64_t backlog_bytes_ = 0;
+  uint64_t straggler_bytes_ = 0;
   DecayingSum acknowledged_bytes_;
 };
 

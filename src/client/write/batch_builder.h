@@ -40,6 +40,7 @@ class BatchBuilder {
   void add_extent(uint64_t offset, std::string_view bytes, ClusterTime stamp,
                   ClusterTime merge_floor, PayloadCopies& copies, const Buffer* owner = nullptr);
   void mark_sealed() { reservation_.mark_sealed(); }
+  void mark_straggling() { reservation_.mark_straggling(); }
 
   // Returns the descriptor, after computing the checksums that no copy has covered.
   Task<pb::Batch> encode_descriptor(Runtime& runtime, BatchId id);

@@ -184,9 +184,13 @@ bool BatchSender::update_deliveries(BatchReplication& replication) {
     layout_.end(
         {ErrorCode::kIo, fmt::format("stripe {} has no writable replica", replication.stripe)});
   }
-  return std::ranges::all_of(replication.deliveries, [](const Delivery& delivery) {
-    return delivery.incarnation.has_value();
-  });
+  const size_t acknowledged_count = std::ranges::count_if(
+      replication.deliveries,
+      [](const Delivery& delivery) { return delivery.incarnation.has_value(); });
+  if (acknowledged_count == replication.deliveries.size()) return true;
+  if (acknowledged_count >= placement->scheme.data_shard_count)
+    replication.batch.builder.mark_straggling();
+  return false;
 }
 
 Task<> BatchSender::deliver_batch(BatchReplication& replication, Delivery& delivery) {

@@ -32,6 +32,7 @@ WriteBuffer::Reservation::Reservation(WriteBuffer& buffer, Callback seal)
 WriteBuffer::Reservation::~Reservation() {
   mark_sealed();
   buffer_.used_bytes_ -= byte_count_;
+  if (is_straggling_) buffer_.window_.remove_straggler(byte_count_);
   buffer_.window_.remove_backlog(byte_count_);
   if (buffer_.has_room()) buffer_.room_available_.notify_all();
 }
@@ -49,6 +50,12 @@ void WriteBuffer::Reservation::mark_sealed() {
   buffer_.partial_batches_.erase(*position_);
   buffer_.partial_bytes_ -= byte_count_;
   position_.reset();
+}
+
+void WriteBuffer::Reservation::mark_straggling() {
+  if (std::exchange(is_straggling_, true)) return;
+  buffer_.window_.add_straggler(byte_count_);
+  if (buffer_.has_room()) buffer_.room_available_.notify_all();
 }
 
 bool WriteBuffer::has_room() const {

@@ -25,6 +25,8 @@ class WriteBuffer {
     // Only before mark_sealed().
     void add_bytes(uint64_t byte_count);
     void mark_sealed();
+    // Only after mark_sealed(). See SendWindow::add_straggler().
+    void mark_straggling();
 
    private:
     friend class WriteBuffer;
@@ -33,6 +35,7 @@ class WriteBuffer {
     Callback seal_;
     LocalTime creation_time_;
     uint64_t byte_count_ = 0;
+    bool is_straggling_ = false;
     std::optional<std::list<Reservation*>::iterator> position_;  // Set while partial.
   };
 

@@ -110,6 +110,16 @@ TEST_F(WriteBufferTest, BacklogOfOtherSessionsStopsOnlyAWriterWithSealedBatches)
   EXPECT_TRUE(buffer.has_room());
 }
 
+TEST_F(WriteBufferTest, BatchesThatAwaitOnlyTheirLastMirrorFillFurtherWindows) {
+  for (int index = 0; index < 4; ++index) {
+    EXPECT_TRUE(buffer.has_room());
+    Batch& batch = add_sealed_batch(window.get_size());
+    EXPECT_FALSE(buffer.has_room());
+    batch->mark_straggling();
+  }
+  EXPECT_FALSE(buffer.has_room());
+}
+
 TEST_F(WriteBufferTest, WritersWaitOnceSealedBatchesFillTheWindow) {
   add_sealed_batch(window.get_size() / 2);
   add_partial_batch(4 * window.get_size());
