@@ -210,7 +210,12 @@ MUTATIONS = {
     # A change of a leased inode does not wait for the holders of the directory lease.
     "directory_lease_revocation": Mutation(
         [Edit("src/metadata/namespace/directory_leases.cpp",
-              "(list_directories(inode.get_id()).empty())", "(true)")]
+              "(leased_id == 0)", "(true)")]
+    ),
+    # A holder without a valid cache lease never learns of a revocation.
+    "deferred_cache_revocation": Mutation(
+        [Edit("src/metadata/namespace/cache_leases.cpp",
+              "if (holder == nullptr) return;", "if (!has_valid_lease(client_id)) return;")]
     ),
     # A file that is removed during grace is deleted before its readers have reclaimed it.
     "unlinked_file_retention": Mutation(
