@@ -216,6 +216,7 @@ void ActiveService::add_handlers() {
   add_handler<pb::Stat>(kDurableRead, attributes_, &AttributeService::stat_inode);
   add_handler<pb::StatPath>(kDurableRead, paths_, &PathService::stat_path);
   add_handler<pb::RenewCache>(kDurableRead, cache_leases_, &CacheLeases::renew_lease);
+  add_handler<pb::DeferOpens>(kDurableRead, cache_leases_, &CacheLeases::defer_opens);
   add_handler<pb::SetAttributes>(kNewWork, attributes_, &AttributeService::set_attributes);
   add_handler<pb::GetExtendedAttributes>(kNewWork, inspection_attributes_,
                                          &InspectionAttributes::get_attribute);

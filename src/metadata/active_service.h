@@ -89,7 +89,7 @@ class ActiveService {
   LayoutEncoder encoder_{term_, sessions_, recalls_, grace_, stamp_leases_};
   PlacementAnnouncer announcer_{term_, sessions_, encoder_};
   UnlinkedFileGuard unlinked_file_guard_{term_, grace_};
-  CacheLeases cache_leases_{term_, sessions_};
+  CacheLeases cache_leases_{term_, sessions_, grace_};
   DirectoryLeases directory_leases_{term_, cache_leases_};
   ReplicaTracker tracker_{term_, servers_};
   UpdateStream updates_{term_, servers_, tracker_};

@@ -37,6 +37,10 @@ class ConnectedSession final : public Session {
   Task<Result<std::shared_ptr<File>>> open(pb::Open::Request request,
                                            OpenOptions options) override {
     if (request.truncate() && !request.must_create()) co_await commit_before_truncate(request);
+    if (auto deferred = co_await state_.get_deferred_opens().try_open(request, options)) {
+      CO_RETURN_IF_ERROR(check_precondition(co_await get_precondition()));
+      co_return deferred;
+    }
     CO_ASSIGN_OR_RETURN(auto opened, co_await open_file(state_, std::move(request), options));
     const auto file = state_.find_file(opened->get_file_id());
     const bool has_waited = co_await wait_for_extending_commits(*file, file->view.get_size());

@@ -169,13 +169,18 @@ Task<> SessionState::run_close(std::shared_ptr<SharedHandle> shared) {
 }
 
 void SessionState::close_read_only(OpenResult opened, const pb::Open::Request& request) {
-  if (is_read_only(request) && !idle_handles_.is_full() &&
-      find_leased_file(request.location()) != nullptr) {
-    idle_handles_.add_handle(std::move(opened), request.context().credentials());
+  if (!is_read_only(request) || find_leased_file(request.location()) == nullptr) return;
+  if (const Layout& layout = opened.get_layout(); is_soft_layout_id(layout.get_id()) &&
+                                                  layout.get_lease() == lease_ &&
+                                                  !layout.get_ticket().empty()) {
+    deferred_opens_.record_ticket(*lease_, layout.get_file_id(), layout.get_ticket());
   }
+  if (!idle_handles_.is_full())
+    idle_handles_.add_handle(std::move(opened), request.context().credentials());
 }
 
 void SessionState::add_soft_tickets(const Lease& lease, pb::Connect::Request& request) const {
+  if (&lease == lease_.get()) deferred_opens_.add_tickets(request);
   for (const auto& [layout_id, handle] : handles_) {
     const Layout& layout = handle->get_layout();
     if (is_soft_layout_id(layout_id) && layout.get_lease().get() == &lease) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/session/activity_recorder.h"
+#include "client/session/deferred_opens.h"
 #include "client/session/handle.h"
 #include "client/session/held_locks.h"
 #include "client/session/idle_handles.h"
@@ -38,6 +39,7 @@ class SessionState {
   UnlockRetrier& get_unlock_retrier() { return unlock_retrier_; }
   IdleHandles& get_idle_handles() { return idle_handles_; }
   JoinableHandles& get_joinable_handles() { return joinable_handles_; }
+  DeferredOpens& get_deferred_opens() { return deferred_opens_; }
   NameLeases& get_name_leases() { return name_leases_; }
   LossReporter& get_loss_reporter() { return loss_reporter_; }
   // For a call that is about to fail for a loss: waits until it is reported, and briefly until its
@@ -216,6 +218,7 @@ class SessionState {
       }};
   LostWriteRecorder lost_write_recorder_{runtime_, *this};
   NameLeases name_leases_{runtime_, *this};
+  DeferredOpens deferred_opens_{runtime_, *this};
   std::optional<rpc::Dispatcher> dispatcher_;
 };
 

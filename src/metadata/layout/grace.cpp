@@ -29,6 +29,7 @@ void Grace::release_client(const Client& client) {
   const ClientId client_id = client.identity.client_id();
   retention_end_time_ = get_retention_end_time();
   unknown_reader_ids_.erase(client_id);
+  if (client.identity.is_expired()) deferring_reader_ids_.erase(client_id);
   if (unreclaimed_client_ids_.erase(client_id) == 0) return;
   if (client.is_silent() && !client.identity.is_expired()) unknown_reader_ids_.insert(client_id);
   for (const Layout* layout : term_.state.prefetch_layouts(client.layout_ids)) {
@@ -44,6 +45,13 @@ void Grace::forget_silent_readers() {
   if (!unreclaimed_client_ids_.empty() || term_.state.retained_file_ids.empty()) return;
   retention_end_time_ = get_retention_end_time();
   unknown_reader_ids_.clear();
+  deferring_reader_ids_.clear();
+}
+
+void Grace::remove_deferring_reader(ClientId client_id) {
+  if (!deferring_reader_ids_.contains(client_id)) return;
+  if (!term_.state.retained_file_ids.empty()) retention_end_time_ = term_.runtime.get_time();
+  deferring_reader_ids_.erase(client_id);
 }
 
 Task<> Grace::wait_until_may_stamp(FileId file_id) {

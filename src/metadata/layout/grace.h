@@ -29,10 +29,14 @@ class Grace {
   Task<> wait_until_may_stamp(FileId file_id);
 
   // True while a client may have soft layouts that this term does not know: during grace, and then
-  // until each silent client has reclaimed or its lease has ended.
+  // until each silent client has reclaimed or its lease has ended. Also while a client may have
+  // deferred opens of files whose leases have been revoked; see pb::DeferOpens.
   [[nodiscard]] bool has_unknown_readers() const {
-    return !unreclaimed_client_ids_.empty() || !unknown_reader_ids_.empty();
+    return !unreclaimed_client_ids_.empty() || !unknown_reader_ids_.empty() ||
+           !deferring_reader_ids_.empty();
   }
+  void add_deferring_reader(ClientId client_id) { deferring_reader_ids_.insert(client_id); }
+  void remove_deferring_reader(ClientId client_id);
   // Returns the current time while has_unknown_readers(), and then the time at which that ended.
   [[nodiscard]] LocalTime get_retention_end_time() const {
     return has_unknown_readers() ? term_.runtime.get_time() : retention_end_time_;
@@ -46,6 +50,7 @@ class Grace {
   Term& term_;
   absl::flat_hash_set<ClientId> unreclaimed_client_ids_;
   absl::flat_hash_set<ClientId> unknown_reader_ids_;  // Silent clients without a reclaim.
+  absl::flat_hash_set<ClientId> deferring_reader_ids_;
   LocalTime retention_end_time_ = term_.runtime.get_time();
   // The writable layouts of unreclaimed clients. Until a client reclaims, its layouts can only be
   // removed.

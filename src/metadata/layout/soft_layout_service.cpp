@@ -94,6 +94,8 @@ void UnlinkedFileGuard::prepare_record(const stored::Record& record) {
     if (grace_.has_unknown_readers()) add_retention(preceding_record, file_id, true);
   }
   if (!preceding_record.mutations().empty()) term_.write_record(std::move(preceding_record));
+  if (scope_.get_task_count() == 0 && !term_.state.retained_file_ids.empty())
+    scope_.spawn(release_after_grace());
 }
 
 Task<> UnlinkedFileGuard::release_after_grace() {

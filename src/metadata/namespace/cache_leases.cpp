@@ -18,13 +18,34 @@ Result<pb::RenewCache::Reply> CacheLeases::renew_lease(const Caller& caller,
   return reply;
 }
 
-void CacheLeases::grant_lease(const Caller& caller, pb::CacheLease& lease) {
+Result<pb::DeferOpens::Reply> CacheLeases::defer_opens(const Caller& caller,
+                                                       const pb::DeferOpens::Request& request) {
+  Holder& holder = get_holder(caller);
+  if (request.number() > holder.deferral_number) {
+    holder.deferral_number = request.number();
+    holder.defers_opens = request.is_enabled() && !holder.is_restricted;
+  }
+  const pb::RenewCache::Request& revocations = request.revocations();
+  if (revocations.term() == term_.number) {
+    confirm_revocations(caller.client_id, revocations.generation(), revocations.revocation_count());
+  }
+  pb::DeferOpens::Reply reply;
+  encode_holder(caller.client_id, holder, *reply.mutable_lease());
+  return reply;
+}
+
+CacheLeases::Holder& CacheLeases::get_holder(const Caller& caller) {
   Holder& holder = holders_[caller.client_id];
   const bool is_restricted = caller.is_confined() || caller.is_root_squashed;
   if (std::exchange(holder.is_restricted, is_restricted) != is_restricted ||
       holder.generation == 0) {
     start_generation(holder);
   }
+  return holder;
+}
+
+void CacheLeases::grant_lease(const Caller& caller, pb::CacheLease& lease) {
+  Holder& holder = get_holder(caller);
   const ClusterTime start_time = term_.get_time();
   const Duration duration = get_duration();
   holder.expiry = std::max(holder.expiry, term_.runtime.get_time() + duration);
@@ -36,6 +57,11 @@ void CacheLeases::grant_lease(const Caller& caller, pb::CacheLease& lease) {
 void CacheLeases::add_revocation(ClientId client_id, const pb::CacheLease::Revocation& revocation) {
   Holder* holder = find_value(holders_, client_id);
   if (holder == nullptr) return;
+  const Client* client = term_.state.find_client(client_id);
+  if (holder->defers_opens && !revocation.is_only_listing() && client != nullptr &&
+      !client->identity.is_expired()) {
+    grace_.add_deferring_reader(client_id);
+  }
   if (holder->revocations.size() >= term_.runtime.get_size_limit(kRevocationCountLimit)) {
     return start_generation(*holder);
   }
@@ -60,8 +86,8 @@ Task<Status> CacheLeases::deliver_revocations(ClientId client_id) {
     if (remaining <= 0s) break;
     const rpc::ChannelPointer channel = sessions_.find_channel(client_id);
     if (channel && co_await channel->call<pb::RevokeCache>(request, remaining)) {
-      acknowledge_revocations(client_id, request.lease().generation(),
-                              request.lease().revocation_count());
+      confirm_revocations(client_id, request.lease().generation(),
+                          request.lease().revocation_count());
       break;
     }
     co_await sleep_for(term_.runtime, kCacheCallbackRetryDelay);
@@ -97,6 +123,14 @@ void CacheLeases::encode_holder(ClientId client_id, const Holder& holder,
   lease.set_is_restricted(holder.is_restricted);
   lease.set_revocation_count(holder.revocation_count);
   lease.mutable_revocations()->Assign(holder.revocations.begin(), holder.revocations.end());
+}
+
+void CacheLeases::confirm_revocations(ClientId client_id, uint64_t generation, uint64_t count) {
+  acknowledge_revocations(client_id, generation, count);
+  const Holder* holder = find_value(holders_, client_id);
+  if (holder != nullptr && holder->generation == generation && holder->revocation_count == count) {
+    grace_.remove_deferring_reader(client_id);
+  }
 }
 
 void CacheLeases::acknowledge_revocations(ClientId client_id, uint64_t generation, uint64_t count) {

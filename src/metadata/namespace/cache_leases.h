@@ -3,7 +3,9 @@
 // journal/cache-leases.md.
 #pragma once
 
+#include "metadata/layout/grace.h"
 #include "metadata/sessions.h"
+#include "protocol/deferred_opens.pb.h"
 
 namespace leasefs::metadata {
 
@@ -15,10 +17,13 @@ class CacheLeases {
   // A client with more unacknowledged revocations loses all its directory leases.
   static constexpr size_t kMaxRevocationCount = 256;
 
-  CacheLeases(Term& term, Sessions& sessions) : term_(term), sessions_(sessions) {}
+  CacheLeases(Term& term, Sessions& sessions, Grace& grace)
+      : term_(term), sessions_(sessions), grace_(grace) {}
 
   Result<pb::RenewCache::Reply> renew_lease(const Caller& caller,
                                             const pb::RenewCache::Request& request);
+  Result<pb::DeferOpens::Reply> defer_opens(const Caller& caller,
+                                            const pb::DeferOpens::Request& request);
   // False without the leader lease.
   [[nodiscard]] bool can_grant() const { return get_duration() > 0s; }
   void grant_lease(const Caller& caller, pb::CacheLease& lease);
@@ -36,18 +41,24 @@ class CacheLeases {
   struct Holder {
     uint64_t generation = 0;
     bool is_restricted = false;
+    bool defers_opens = false;
+    uint64_t deferral_number = 0;  // Of the latest DEFEROPENS.
     LocalTime expiry = LocalTime::min();
     uint64_t revocation_count = 0;
     std::vector<pb::CacheLease::Revocation> revocations;  // The last ones, not acknowledged.
   };
 
   [[nodiscard]] Duration get_duration() const;
+  Holder& get_holder(const Caller& caller);
+  // The client's opens of the files that those revocations have named have their layouts.
+  void confirm_revocations(ClientId client_id, uint64_t generation, uint64_t count);
   void start_generation(Holder& holder);
   void encode_holder(ClientId client_id, const Holder& holder, pb::CacheLease& lease) const;
   void acknowledge_revocations(ClientId client_id, uint64_t generation, uint64_t count);
 
   Term& term_;
   Sessions& sessions_;
+  Grace& grace_;
   uint64_t last_generation_ = 0;
   absl::btree_map<ClientId, Holder> holders_;
 };

@@ -212,6 +212,10 @@ MUTATIONS = {
         [Edit("src/metadata/namespace/directory_leases.cpp",
               "(leased_id == 0)", "(true)")]
     ),
+    # A removed file is not retained for the deferred opens of an unreachable client.
+    "deferred_open_retention": Mutation(
+        [Edit("src/metadata/namespace/cache_leases.cpp", "holder->defers_opens &&", "false &&")]
+    ),
     # A holder without a valid cache lease never learns of a revocation.
     "deferred_cache_revocation": Mutation(
         [Edit("src/metadata/namespace/cache_leases.cpp",

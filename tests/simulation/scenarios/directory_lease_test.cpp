@@ -71,6 +71,26 @@ class DirectoryLeaseScenario : public ReaderScenario {
     request.set_mode(S_IFDIR | 0755);
     ASSERT_THAT(run_task(writer->call(request)), is_ok());
   }
+  FilePointer open_by_id() {
+    pb::Open::Request request;
+    request.set_read(true);
+    request.mutable_location()->set_base_id(
+        run_task(start_stat(kFilePath, true)).value().steps(2).file_id());
+    return run_task(reader->machine.get_session()->open(request)).value();
+  }
+  // Returns a handle that has no layout.
+  FilePointer open_deferred() {
+    for (int count = 0; count < 2; ++count) {
+      lease_file();
+      const FilePointer file = open_by_id();
+      EXPECT_EQ(read_text(*file), "data");
+      EXPECT_THAT(run_task(file->close()), is_ok());
+    }
+    simulator.run_for(1500ms);  // The closed handle ends.
+    FilePointer file = open_by_id();
+    EXPECT_EQ(get_status().layout_count(), 0);
+    return file;
+  }
   // Returns the count of the callbacks from now on.
   std::shared_ptr<size_t> count_revocations() {
     auto count = std::make_shared<size_t>();
@@ -308,6 +328,41 @@ TEST_F(DirectoryLeaseScenario, WalkOfATreeFetchesSeveralDirectoriesPerRequest) {
     describe_path(fmt::format("directory/{}/file", index));
   }
   EXPECT_LE(counter.get_count(), 4);
+}
+
+TEST_F(DirectoryLeaseScenario, DeferredOpenNeedsNoRequestAndSeesALaterWrite) {
+  const FilePointer file = open_deferred();
+  const UncachedCallCounter counter(cluster.get_monitor());
+  EXPECT_EQ(read_text(*file), "data");
+  EXPECT_EQ(counter.get_count(), 0);
+  write_file(kFilePath, "changed");
+  EXPECT_EQ(read_text(*file), "changed");
+}
+
+TEST_F(DirectoryLeaseScenario, DeferredOpenOutlivesTheRemovalOfItsFile) {
+  const FilePointer file = open_deferred();
+  remove_file(kFilePath);
+  simulator.run_for(20s);
+  EXPECT_EQ(read_text(*file), "data");
+}
+
+TEST_F(DirectoryLeaseScenario, DeferredOpenOfAnUnreachableClientKeepsItsFileUntilItsClose) {
+  for (const bool has_failover : {false, true}) {
+    write_file(kFilePath, "data");
+    const uint64_t inode_count = get_status().inode_count();
+    const FilePointer file = open_deferred();
+    set_blocked_from_metadata_servers(reader->machine, true);
+    write_file(kFilePath, "changed");
+    remove_file(kFilePath);
+    if (has_failover) fail_over();
+    simulator.run_for(2s);
+    set_blocked_from_metadata_servers(reader->machine, false);
+    simulator.run_for(20s);
+    EXPECT_EQ(read_text(*file), "changed");
+    EXPECT_THAT(run_task(file->close()), is_ok());
+    simulator.run_for(5s);
+    EXPECT_EQ(get_status().inode_count(), inode_count - 1);
+  }
 }
 
 TEST_F(DirectoryLeaseScenario, RepeatedOpenNeedsOnlyProbesUntilTheFileChanges) {
