@@ -140,6 +140,8 @@ Some decisions have been [superseded](#superseded-decisions).
 | [fuse-names](fuse-names.md) | A moved directory gets a new node when the kernel retries | No `ESTALE` after another machine has moved a directory |
 | [path-prefetch](path-prefetch.md) | The mount reads the path from the caller's system call, and resolves it with one request | Behind 2 ms, a `stat` takes 3.2 to 3.7 ms, from 13.5 to 16.7 |
 | [directory-leases](directory-leases.md) | Leases of 100 ms on the small, unchanged files of a directory | With soft layouts, behind 2 ms, `ls -l` is 10 times and an import twice as fast; a checkpoint waits for no holder |
+| [cache-leases](cache-leases.md) | Directory leases last until revoked, under one lease of 1 s per mount; the kernel caches them for a tick | A repeated import sends 24 to 80 requests for names, from 3,500; the first `du` 226, from 8,400 |
+| [deferred-opens](deferred-opens.md) | A repeated open of a leased file gets its layout only if it needs one | A repeated import sends 36 to 116 requests, from 2,200 |
 | [data-cache](data-cache.md) | Bytes are cached under their file's change count | Behind 2 ms, a repeated 4 KiB read takes 0.08 to 0.16 ms, from 3.1 to 3.6; filling the cache costs about 13% |
 | [restart-reads](restart-reads.md) | A file's descriptors prefetch together | Strided records at 1.5 to 1.8 times the rate |
 | [fuse-signals](fuse-signals.md) | A monitor reads pending signals from `/proc`, and replies in place of the handler | A blocked process exits 0.32 s after SIGKILL, from 120 s |
@@ -550,4 +552,5 @@ Fixed; an entry names any part that remains:
 | [journaled-layouts](journaled-layouts.md), [small-operations](small-operations.md) | The journal record of a read-only open | [soft-layouts](soft-layouts.md) |
 | [view-leases](view-leases.md) | The holders that a new term inherits | [soft-layouts](soft-layouts.md) |
 | [path-prefetch](path-prefetch.md) | The rejection of leases on directories | [directory-leases](directory-leases.md) |
+| [directory-leases](directory-leases.md) | The 100 ms, the versions, and the rejection of listing leases and kernel timeouts | [cache-leases](cache-leases.md) |
 | [performance-0.1](performance-0.1.md) | The figures, which are those of release 0.1.0 | [docs/performance.md](../docs/performance.md) |
