@@ -17,6 +17,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [write-waits](write-waits.md) | Count why write calls wait; the last write of a rank waits for the others, so that their `fsync` calls share a commit | 64 staggered ranks behind 50 ms: 1.8 s and 2 commits, from 8.2 s and 63 |
 | [cluster-time](cluster-time.md) | One clock per term, above a journaled ceiling | One mechanism for a cold start and a failover |
 | [epoch-fences](epoch-fences.md) | A fence is a new epoch, raised only on a conflict | No fence in a checkpoint, in place of 3.2 million |
+| [stripe-fences](stripe-fences.md) | A placement change fences only its stripes, and its notice carries the layout | Only the WRITEs to moved stripes are repeated; no LAYOUTGET |
 | [journaled-layouts](journaled-layouts.md) | Every layout is journaled | Reclaim is one CONNECT, and no loss is invisible; costs an append per open |
 | [soft-layouts](soft-layouts.md) | A read-only layout is journaled only when its file loses its last name | A read-only `open` takes one request and no journal record, from two of each |
 | [conflict-queue](conflict-queue.md) | A claim waits for the nearest earlier conflicting one | One wakeup per handover, in place of one per waiter |

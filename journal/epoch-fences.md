@@ -30,4 +30,4 @@ The first design copied in the background, recalled, switched, and copied the re
 target joins as an additional writable mirror in a new epoch. Every later commit needs its
 acknowledgement, so it only has to fetch what was committed before, and no recall is needed. Commit also
 waits until a full set of mirrors is in sync. Without that, a commit on (survivor, syncing target) is
-durable twice but unreadable after the survivor dies, which breaks P1.
+durable twice but unreadable after the survivor dies, which breaks P1. Such a fence now [covers only the changed stripes](stripe-fences.md).

@@ -59,6 +59,40 @@ Real processes, 200 servers and 20 mounts, one run each on the loaded machine, e
 
 The goal of 16.1 s is missed: the undisturbed checkpoint already takes that long, and the rack adds 5 s, where it added 9.
 
+## The tail, and what a verdict moves
+
+In the second 2 TB checkpoint, all writers waited for one server for the last 60 s. The account has two holes that fit this; which one applied is unknown.
+
+- A server whose rate varies regains half a second in each good one, although its backlog stays.
+- While the others are idle, a server at 70% loses only 0.2 s per second, and nothing if it has few replicas. The job loses all of that time.
+
+The log showed a second cost. Each of the 39 verdicts moved about 20 of the server's 32 replicas, mostly of files that would start minutes later, for slowdowns of about 25 s. So 12% of all replicas moved,
+servers that had recovered stayed underused, and the others had up to 36.
+
+| Change | Reason |
+| --- | --- |
+| Once most servers have been idle for 1 s, the lag at the median rate is compared with the cost of a move | The lag is a lower bound of the remaining wait, so no further evidence is needed. Earlier it proves little: garbage that only one mirror has looks the same. |
+| A file without a lag moves only if the lagging replicas are small | With [cheap epochs](stripe-fences.md), a large file can have a verdict of its own. |
+| A shard that commits do not need costs no copy, and retires if it lags | Its repair is postponed anyway. |
+| A single server that finishes nothing waits 5 s for the clients' reports | A client that cannot reach a rack blocks at one or two of its servers. One was judged 40 ms before the report of the rack, which cost a second epoch; in the simulator, at 2 of 25 fault times. |
+
+Not built: new writes that go elsewhere without a copy of the old bytes. A stripe would then have several replica sets, by time, which changes commits, reads, repair and the stored format.
+
+The four servers that counted as down in that run sent no heartbeat or finished no disk operation for over a second, and were back 0.2 to 1.3 s later. That verdict is unchanged.
+
+## The send window
+
+A batch occupied the window until its last mirror had acknowledged it. So the batches of a slow or dead server displaced all others, and even without a fault each batch counted for the longer of two queues.
+It now leaves the window with its first mirror, or with enough shards to decode it. Up to three windows of such batches are free, which bounds what a commit or a recall has to await.
+
+| Option | Result |
+| --- | --- |
+| A window for each server | Not built: a write call cannot choose its server, so it would block all the same |
+| A window that grows with the time of one transfer | Not built: behind a slow uplink of the client, that time grows with the window |
+| Batches that await their last mirror do not count (chosen) | With 100 servers at 2 MiB/s and 10 mounts, side by side on a busy machine, one run each: 16.3 s in place of 20.4, and 18.7 in place of 22.6 with the loss of a rack |
+
+The simulated checkpoints have write buffers of 8 MiB, and gain nothing. One got worse: the disk at a sixth for 3 s takes 19.0 s in place of 17.4.
+
 ## Limits and wrong guesses
 
 - The old code's two failures are partly the simulator's. Its links report no TCP progress, so a client replaces a connection whose payload has waited for 3 s, and sends it again into the same queue.
