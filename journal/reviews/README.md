@@ -3,7 +3,7 @@
 Each report is the work of one independent tester, a model. It names the commit that it tested, each find with its cause, what held,
 and the leads that it had no time for. The short ids there, such as M8 or CO26, are those of the testers' own lists of bugs and promises.
 
-[annals](annals.md), [backups](backups.md), [budgets](budgets.md), [buffers](buffers.md), [capacities](capacities.md), [checkpoints](checkpoints.md),
+[annals](annals.md), [backups](backups.md), [budgets](budgets.md), [buffers](buffers.md), [cache-leases](cache-leases.md), [capacities](capacities.md), [checkpoints](checkpoints.md),
 [chronicles](chronicles.md), [clocks](clocks.md), [commands](commands.md), [connectors](connectors.md), [copies](copies.md), [counts](counts.md),
 [delegated-decoding](delegated-decoding.md), [descriptors](descriptors.md), [exits](exits.md), [finishes](finishes.md), [growths](growths.md), [handovers](handovers.md), [histories](histories.md), [history](history.md),
 [inventories](inventories.md), [jobs](jobs.md), [ledgers](ledgers.md), [libraries](libraries.md), [lineages](lineages.md), [log-encoding](log-encoding.md), [loss-states](loss-states.md), [marks](marks.md),
