@@ -68,12 +68,13 @@ def test_bytes_are_attributed_to_their_job_and_machine(cluster, work_directory):
 def test_waits_of_write_calls_are_counted_by_reason(cluster):
     first, second = (cluster.mount().path / "file" for _ in range(2))
     server = cluster.get_active_metadata_server()
-    line = 'leasefs_write_wait_seconds_total{reason="ordering"}'
+    zero_line = 'leasefs_write_wait_seconds_total{reason="ordering"} 0\n'
+    assert zero_line in fetch_metrics_page(cluster, server)
     with open(first, "wb", 0) as file, open(second, "r+b", 0):
         def write_and_check_metrics():
             for _ in range(10):
                 os.pwrite(file.fileno(), b"x", 1)
-            return line in fetch_metrics_page(cluster, server)
+            return zero_line not in fetch_metrics_page(cluster, server)
 
         wait_until(write_and_check_metrics, "a wait is reported")
 

@@ -27,17 +27,14 @@ void add_rates(const pb::CallTotals& calls, Duration interval, pb::GetActivity::
   sum.set_max_duration_ns(std::max(sum.max_duration_ns(), calls.max_duration_ns()));
 }
 
-void add_write_waits(const pb::ActivityReport& report, Metrics& metrics) {
-  for (const pb::WriteWaitTotals& totals :
-       report.write_waits() | std::views::take(pb::WriteWaitReason_ARRAYSIZE)) {
-    if (!pb::WriteWaitReason_IsValid(totals.reason())) continue;
-    const prometheus::Labels labels{
-        {"reason", absl::AsciiStrToLower(
-                       absl::StripPrefix(pb::WriteWaitReason_Name(totals.reason()), "WAIT_"))}};
-    metrics.write_waits.Add(labels).Increment(static_cast<double>(totals.wait_count()));
-    metrics.write_wait_seconds.Add(labels).Increment(static_cast<double>(totals.duration_ns()) /
-                                                     std::nano::den);
-  }
+void add_write_waits(const pb::WriteWaitTotals& totals, Metrics& metrics) {
+  if (!pb::WriteWaitReason_IsValid(totals.reason())) return;
+  const prometheus::Labels labels{
+      {"reason", absl::AsciiStrToLower(
+                     absl::StripPrefix(pb::WriteWaitReason_Name(totals.reason()), "WAIT_"))}};
+  metrics.write_waits.Add(labels).Increment(static_cast<double>(totals.wait_count()));
+  metrics.write_wait_seconds.Add(labels).Increment(static_cast<double>(totals.duration_ns()) /
+                                                   std::nano::den);
 }
 
 }  // namespace
@@ -46,6 +43,12 @@ ActivityService::ActivityService(Term& term)
     : term_(term),
       tables_{ActivityTable(term.metrics.client_activity), ActivityTable(term.metrics.job_activity),
               ActivityTable(term.metrics.user_activity), ActivityTable(term.metrics.job_activity)} {
+  // A series that appears only with its first increase would hide that increase from rate().
+  for (int reason = 0; reason < pb::WriteWaitReason_ARRAYSIZE; ++reason) {
+    pb::WriteWaitTotals totals;
+    totals.set_reason(static_cast<pb::WriteWaitReason>(reason));
+    add_write_waits(totals, term.metrics);
+  }
   scope_.spawn(remove_idle_entries());
 }
 
@@ -67,7 +70,10 @@ void ActivityService::add_report(const Caller& caller, const pb::ActivityReport&
       std::max(Duration(report.interval_ns()), is_final ? renewal_interval : Duration(1ms));
   latest.expiry_time = now + (is_final ? renewal_interval : term_.options.lease);
   latest.entries.clear();
-  add_write_waits(report, term_.metrics);
+  for (const pb::WriteWaitTotals& totals :
+       report.write_waits() | std::views::take(pb::WriteWaitReason_ARRAYSIZE)) {
+    add_write_waits(totals, term_.metrics);
+  }
 
   const std::string& client_name = term_.state.clients.at(caller.client_id).identity.name();
   const std::string host_name = make_printable(client_name.substr(0, client_name.rfind(':')));
