@@ -93,6 +93,7 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
   handle.executed_modify_time_ns = attributes.modify_time_ns();
   handle.is_executing = message.execute();
   if (handle.is_writable) handle.opening_process_id = get_process_id(request.get_thread_id());
+  handle.write_progress.opening_thread_id = request.get_thread_id();
   if (handle.opening_process_id != 0) {
     announce_blocking();
     if (is_mpi_rank(request.get_thread_id())) handle.rank_process_id = handle.opening_process_id;

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
+#include <sys/types.h>
 
 #include <array>
 #include <atomic>
@@ -23,6 +24,7 @@ struct WriteProgress {
   // When the reply to its last WRITE is due. LocalTime::max() while a WRITE runs, and
   // LocalTime::min() while it waits in a SyncGroup.
   std::atomic<LocalTime> reply_time{LocalTime::min()};
+  std::atomic<pid_t> opening_thread_id = 0;  // The handles of one thread count as one rank.
 };
 
 // Of one inode. Thread-safe.
@@ -33,7 +35,7 @@ class SyncGroup {
   // No WRITE waits beyond this time after the last record_sync().
   static constexpr Duration kMaxDelay = 2s;
 
-  // Returns the latest WriteProgress::reply_time of the processes that have made fewer than
+  // Returns the latest WriteProgress::reply_time of the ranks that have made fewer than
   // `write_count` WRITEs to the inode.
   using ReplyTimeFinder = absl::FunctionRef<LocalTime(uint64_t write_count)>;
 
@@ -43,7 +45,7 @@ class SyncGroup {
                    LocalTime end_time);
   // True if `handle` has made as many WRITEs as another one before a recent record_sync().
   bool is_sync_expected(const WriteProgress& handle, LocalTime now);
-  // Returns, together with all concurrent calls, when the processes with fewer WRITEs have made
+  // Returns, together with all concurrent calls, when the ranks with fewer WRITEs have made
   // none for half the duration of the last FSYNC.
   void wait_for_other_ranks(WriteProgress& handle, ReplyTimeFinder find_reply_time);
 

@@ -86,19 +86,19 @@ Status read_file(const Request& request, fuse_ino_t /*inode*/, size_t size, off_
   return status;
 }
 
-// See SyncGroup::ReplyTimeFinder. Such a process may still be writing an earlier file.
+// See SyncGroup::ReplyTimeFinder. Such a rank may still be writing an earlier file.
 LocalTime find_reply_time(OpenFiles& open_files, const OpenInode& inode, uint64_t write_count) {
   const HandleList handles = open_files.list_all_handles();
-  absl::flat_hash_set<pid_t> process_ids;
+  absl::flat_hash_set<pid_t> thread_ids;
   for (const auto& handle : handles) {
     if (handle->is_writable && handle->inode.get() == &inode &&
         handle->write_progress.write_count < write_count) {
-      process_ids.insert(handle->opening_process_id);
+      thread_ids.insert(handle->write_progress.opening_thread_id);
     }
   }
   LocalTime time = LocalTime::min();
   for (const auto& handle : handles) {
-    if (!handle->is_writable || !process_ids.contains(handle->opening_process_id)) continue;
+    if (!thread_ids.contains(handle->write_progress.opening_thread_id)) continue;
     time = std::max(time, handle->write_progress.reply_time.load());
     if (handle->inode.get() != &inode) {
       time = std::max(time, handle->inode->sync_group.sync_end_time.load());
