@@ -45,6 +45,18 @@ Ranks with different numbers of writes still cause one commit for each number. W
 The runs with `leasefs run` had 64 ranks per process. A process has 32 regions, which the first file keeps, so most calls were system calls with additional ioctls. The benchmark's default is one process per core, so that
 probably held on the 303 machines too. Use `--clients-per-process 1`. A process now replaces its idle regions, which was not timed.
 
+## Other rows of the write path
+
+On a machine with a load of 70 to 140, so only the ratios mean something:
+
+| Measure | Three alternating runs |
+| --- | --- |
+| 8 threads of one library client writing rows, share of 8 processes | 86%, 77%, 58% |
+| A mesh from two mounts behind 200 us, share of rows: 32 ranks | 78%, 56%, 86% |
+| The same with 128 ranks | 108%, 114%, 113% |
+
+Rows reached only 67 to 115 MiB/s there, which hides the ordering waits of the mesh.
+
 ## What failed
 
 A client whose send window is half full gains nothing from a stamp lease, so a rule skipped its renewals if the calls would keep their rate. 32 mounts with one rank, limited to 2 Gbit/s, sent 158, 160 and 157
