@@ -4,8 +4,8 @@ A model that did not write the code read its first commit, for ways to lose data
 
 | Finding | Sequence |
 | --- | --- |
-| A restore can delete the only form of a file | A backup is taken between the last pass and the switch, which then deletes the old storage. After a restore, the target has no name and matches its replicas, so it is not kept in lost+found. |
-| A restore can show old content unmarked | A server with all stripes of the old form is down at the switch, and the file is written afterwards. For an earlier backup, that form matches. The new one is in lost+found as `unknown`. |
+| Refuted: a restore deletes the only form of a file | For a backup between the last pass and the switch, the nameless target seemed to match its replicas and be deleted. But the restore first ends all leases, so those replicas are `unknown` in lost+found. |
+| A restore can show old content unmarked | A server with all stripes of the old form is down at the switch, and the file is written afterwards. For an earlier backup, that form matches. The new one is in lost+found as `unknown`. The author documents that. |
 
 No defect was found in these:
 
