@@ -206,18 +206,8 @@ For the last 60 s all clients waited for `data-177` alone, which had 44% stolen.
 
 **All of these are slower than at 052b07a,** except that the interception now finishes. The metadata machine had 12 to 50% stolen, which explains an unknown part.
 
-## What stands in the way
-
-| Obstacle | Measurement | Left to try |
-| --- | --- | --- |
-| The rule for slow servers probably lengthens short checkpoints of 4,000 mounts. Each verdict starts an epoch, which repeats all WRITEs in flight, although the servers' delays overlap. | 12 verdicts in 20 s, 25 to 39% more traffic, and 90,000 LayoutGet requests in place of 6,000 | One epoch for all suspects, and new accounts after it; an epoch that fences only the moved stripes |
-| One slow server at the end | 79 s between 90% of the servers and the last | Redirect new writes without a copy; with shards, commit without the slowest one |
-| Grids of 128 ranks wait, and interception does not help | Clients and data servers wait for 94 to 97% of the time, with links 18 to 24% full. The metadata server uses 0.6 to 0.8 cores. | Count the write calls that have no stamp lease, which is the likely cause. Tests with one mount cannot show it. |
-| Opens depend on the metadata machine | 1 to 15 s, with idle links at first | Fewer packets per open |
-| Slow client machines | The last one finishes up to 12 s after the others | Less CPU time per byte; their work cannot move |
-| Readers | A p99 of 0.4 to 1 s | Measure them on a machine of their own |
-
-Old and new code never alternated on one set of machines, and no case ran three times, so the comparisons between commits are weak.
+Two causes were guessed from these runs: each verdict of slowness repeated all WRITEs in flight, and grids lacked stamp leases.
+The first was right. The second was wrong: each rank's `fsync` stopped its whole mount for one commit.
 
 ## On one machine
 
@@ -239,3 +229,92 @@ Commits 6dcdf17 and 5817017 alternated three times on an idle virtual machine wi
 An epoch now repeats only the WRITEs of the stripes that move, ranks share the commit of their `fsync` calls, and mounts ask for space less often. Each was measured in the simulator
 or on one machine. Do short checkpoints of 4,000 mounts now send each byte only twice, do grids of 128 ranks fill the links, and what is the gain over the release, 071fcf7, when both alternate on the same
 machines? The uneven speeds and the scarce packets that caused these stalls exist only on separate machines.
+
+Commits 03c26e86 (new) and 071fcf7 (old) alternated three times on one set of 303 machines, each time with empty disks and after a checkpoint of 8 GiB that opened the connections. The new commit's benchmark drove both. Every run verified.
+
+| Stall, s | Limit | New | Old |
+| --- | --- | --- | --- |
+| 4,000 mounts, strided, 64 GiB, 25 readers | 13.7 | 24.7, 28.7, 23.4 | 46.7, 27.9, 25.2 |
+| The readers' p99 | | 0.46, 1.43, 0.50 | 1.27, 0.28, 0.30 |
+| Stolen from the metadata machine | | 5%, 23%, 9% | 36%, under 2%, under 2% |
+| 100 mounts with 128 ranks, grid, 32 GiB | 6.9 | 10.2, 12.6, 11.0 | 61.1, 37.7, 35.3 |
+| The first checkpoint of 4,000 mounts, 8 GiB | 1.7 | 8.8, 10.8, 11.7 | 24.0, 9.1, 9.5 |
+
+**The grid is 3.4 times as fast by the medians. The strided checkpoint of 4,000 mounts shows no clear gain, and its readers may have become slower.** The election put the metadata server on different machines,
+which matters more there than the commit. It should be fixed to one machine next time.
+
+The other cases ran once. Times are half of the machines / 90% / the last.
+
+| Mounts × ranks, pattern | Stall | Limit | Opened | Data servers received | Closed | Data servers: link, computing, waiting | Clients computing | WRITEs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4,000 × 1, segmented | 18.7 | 13.7 | 1.9 / 2.2 / 2.2 | 14.6 / 15.5 / 18.5 | 17.5 / 18.2 / 18.6 | 72%, 1%, 27% | 1% | 0.16 million |
+| Strided, no readers | 20.8 | 13.7 | 2.9 / 3.3 / 3.5 | 17.0 / 17.9 / 20.4 | 20.4 / 20.6 / 20.6 | 52%, 19%, 29% | 29% | 1.2 million |
+| The same with 8+2 | 20.9 | 8.6 | 3.5 / 3.9 / 4.5 | 16.6 / 18.0 / 20.6 | 20.7 / 20.7 / 20.8 | 3%, 53%, 44% | 58% | 1.6 million |
+| Grid | 25.1 | 6.9 | 2.0 / 2.3 / 2.5 | 21.7 / 22.0 / 22.8 | 22.5 / 22.7 / 25.0 | 0%, 72%, 28% | 81% | 3.3 million |
+| 4 KiB to each file | 2.5 | 0.01 | 2.2 / 2.2 / 2.3 | | 2.3 / 2.3 / 2.4 | 0%, 0%, 100% | 0% | 0.03 million |
+| 100 × 128, segmented | 17.1 | 13.7 | 0.4 / 0.5 / 1.0 | 15.5 / 15.8 / 16.7 | 15.1 / 16.8 / 17.0 | 74%, 1%, 25% | 1% | 0.20 million |
+| Strided | 18.7 | 13.7 | 0.3 / 0.3 / 0.5 | 14.5 / 14.8 / 18.2 | 15.7 / 18.3 / 18.6 | 71%, 0%, 29% | 1% | 0.17 million |
+| The same with 8+2 | 25.7 | 8.6 | 0.3 / 0.4 / 0.6 | 13.4 / 14.2 / 18.1 | 10.4 / 11.7 / 25.6 | 58%, 1%, 42% | 6% | 0.33 million |
+| Grid, the third run | 11.0 | 6.9 | 0.4 / 0.4 / 0.6 | 9.1 / 9.7 / 10.2 | 9.5 / 10.2 / 10.9 | 56%, 1%, 43% | 17% | 0.30 million |
+| The same with interception | 10.4 | 6.9 | 0.3 / 0.4 / 0.5 | 8.1 / 8.4 / 9.2 | 8.7 / 9.2 / 10.3 | 65%, 1%, 35% | 21% | 0.32 million |
+
+The runs with 8+2 also had the larger batches of shards. A third one, of the grid, wrote mirrors through a mistake in its script. The 2 TB checkpoint did not run.
+
+### The third strided checkpoint of 4,000 mounts
+
+The stall is 23.4 s, 1.71 times the 13.7 s that the links of 200 data servers need. Verified: True.
+
+| Machines finished, s | Half | 90% | Last | Long tail |
+| --- | --- | --- | --- | --- |
+| Create | 0.0 | 0.0 | 0.0 | 0.0 |
+| Open | 3.1 | 3.4 | 4.2 | 0.8 |
+| Write calls | 11.6 | 12.3 | 19.8 | 7.5 |
+| Data servers received | 18.7 | 20.4 | 23.2 | 2.8 |
+| Sync and close | 22.9 | 23.3 | 23.3 | 0.0 |
+| Header and rename | 23.4 | 23.4 | 23.4 | 0.0 |
+
+| Up to the 90% | on the link | computing | on disk | waiting | Mean use of link, cores, disk | Cores by program | Packets/s | Retransmissions/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Clients | 0% | 39% | 0% | 61% | 0%, 67%, 0% | mount 23%, tunnel 14%, host agent 12%, stolen 10%, python3 2% | 7,579 | 38 |
+| Data servers | 32% | 32% | 0% | 36% | 61%, 69%, 7% | tunnel 23%, stolen 15%, data-server 13%, host agent 13% | 3,750 | 1 |
+| Metadata server | 0% | 9% | 0% | 91% | 0%, 75%, 5% | metadata-server 25%, tunnel 18%, host agent 13%, stolen 9%, etcd 5% | 53,964 | 458 |
+
+The mean rank spent 1.7 s in open, 7.5 s in write, 11.6 s in close.
+
+| Request | Count | Median, ms | Slowest 1%, ms |
+| --- | --- | --- | --- |
+| open call |  | 365.67 | 1,263.99 |
+| write call |  | 2.34 | 286.40 |
+| close call |  | 1,371.06 | 12,648.39 |
+| data_write, in the server | 1,455,910 | up to 20 | up to 100 |
+| GetSpace, in the server | 65,851 | up to 0.1 | up to 3 |
+| LayoutCommit, in the server | 49,923 | up to 100 | up to 300 |
+| Renew, in the server | 45,734 | up to 100 | up to 300 |
+| LeaseStamps, in the server | 43,238 | up to 0.1 | up to 300 |
+| Heartbeat, in the server | 19,436 | up to 30 | up to 300 |
+| OpenPath, in the server | 15,996 | up to 300 | up to 3000 |
+| LayoutGet, in the server | 9,918 | up to 100 | up to 300 |
+| data_read, in the server | 6,151 | up to 20 | up to 100 |
+| GetServers, in the server | 488 | up to 100 | up to 300 |
+| StatPath, in the server | 284 | up to 0.1 | up to 30 |
+
+| Last machines | Finished, s | Traffic, MiB | CPU-s per GB | Stolen | Mean use of link, cores, disk |
+| --- | --- | --- | --- | --- | --- |
+| median client | 22.9 | 1,372 | 17.1 | 7% | 0%, 61%, 0% |
+| client-26 | 23.3 | 1,363 | 20.2 | 10% | 0%, 72%, 0% |
+| client-95 | 23.3 | 1,347 | 17.9 | 7% | 0%, 61%, 0% |
+| client-41 | 23.3 | 1,337 | 18.8 | 12% | 0%, 69%, 0% |
+| median data server | 18.7 | 668 | 17.3 | 20% | 75%, 85%, 9% |
+| data-101 | 22.0 | 683 | 20.7 | 22% | 64%, 89%, 13% |
+| data-122 | 22.4 | 674 | 21.0 | 23% | 63%, 90%, 13% |
+| data-153 | 23.2 | 693 | 21.5 | 21% | 62%, 88%, 13% |
+
+## What stands in the way
+
+| Obstacle | Measurement | Left to try |
+| --- | --- | --- |
+| With one rank for each mount, small records fill the cores | The median data server used 85% of its core for strided records, of which its own process took a fifth. The grid's clients compute for 81% of the time. | Fewer WRITEs: their number ranges from 1.2 to 2.2 million for one workload |
+| Opens depend on the metadata machine | 2 to 15 s, with 42,000 to 54,000 packets per second there. A checkpoint sends 31,000 to 51,000 LayoutCommit requests for 16,000 pairs of a mount and a file. | One request for all files of a mount; find why commits repeat |
+| Slow servers still cost 3 s at the end | Five to eight verdicts in a checkpoint now add 2 to 10% to the traffic, where they added 25 to 39% | Redirect new writes without a copy |
+| Slow client machines | With 8+2, one machine with 53% stolen finished 14 s after 90% of the others | Less CPU time per byte; their work cannot move |
+| Readers | A p99 of 0.5 to 1.4 s | Measure them on a machine of their own, and with trusted clocks |
