@@ -105,10 +105,12 @@ void ReadAhead::start_prefetches(DescriptorReads& descriptor) {
   std::ranges::sort(ranges, {}, [](const PlannedRange& entry) { return entry.range.offset; });
 
   std::vector<std::vector<PrefetchedRange>> results(streams.size());
+  const uint64_t max_prefetch_size = std::max(
+      kMaxPrefetchSize, ReadPlan::get_max_request_size(layout_.get_placement()->get_striping()));
   uint64_t byte_count = 0;
   for (size_t first = 0, index = 0; index < ranges.size(); ++index) {
     byte_count += ranges[index].range.end - ranges[index].range.offset;
-    if (byte_count < kMaxPrefetchSize && index + 1 < ranges.size()) continue;
+    if (byte_count < max_prefetch_size && index + 1 < ranges.size()) continue;
     if (!start_prefetch(std::span(ranges).subspan(first, index + 1 - first), results)) break;
     first = index + 1;
     byte_count = 0;

@@ -26,8 +26,8 @@ void ReadPlan::add_range(uint64_t offset, uint64_t length, char* destination) {
   byte_count_ += length;
   for (uint64_t done = 0; done < length;) {
     const uint64_t start = offset + done;
-    const uint64_t size =
-        striping_.get_length_in_unit(start, std::min(length - done, kMaxRequestSize));
+    const uint64_t size = striping_.get_length_in_unit(
+        start, std::min(length - done, get_max_request_size(striping_)));
     StripeRead& read = select_read(striping_.get_stripe(start), size);
     add_fragment(read, start, size, start % striping_.stripe_unit == 0);
     if (destination != nullptr) read.destinations.emplace_back(destination + done, size);
@@ -43,7 +43,8 @@ uint64_t ReadPlan::find_first_lost_offset() const {
 
 StripeRead& ReadPlan::select_read(uint32_t stripe, uint64_t length) {
   size_t& index = latest_indices_.try_emplace(stripe, reads_.size()).first->second;
-  if (index == reads_.size() || reads_[index].byte_count + length > kMaxRequestSize ||
+  if (index == reads_.size() ||
+      reads_[index].byte_count + length > get_max_request_size(striping_) ||
       reads_[index].request.offsets_size() == kMaxRangesPerRead) {
     index = reads_.size();
     reads_.emplace_back().request.set_stripe(stripe);

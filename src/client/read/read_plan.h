@@ -20,10 +20,15 @@ struct StripeRead {
   uint64_t first_lost_offset = kMaxFileSize;  // See lost_bytes.h.
 };
 
-// Collects few requests of at most kMaxRequestSize each.
+// Collects few requests of at most get_max_request_size() each.
 class ReadPlan {
  public:
-  static constexpr uint64_t kMaxRequestSize = kMiB;
+  static constexpr uint64_t kMaxRequestSize = kMiB;  // For mirrors.
+
+  // A READ of shards is one call to each data shard, so it is larger.
+  static uint64_t get_max_request_size(Striping striping) {
+    return std::min(striping.data_shard_count, 4U) * kMaxRequestSize;
+  }
 
   ReadPlan(Striping striping, uint64_t file_size) : striping_(striping), file_size_(file_size) {}
 

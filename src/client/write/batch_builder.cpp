@@ -9,7 +9,8 @@ namespace {
 
 constexpr size_t kMaxSmallPayloadSize = kBlockSize / 2;
 constexpr size_t kMaxExtentsPerBatch = 16384;
-static_assert(kMaxExtentsPerBatch <= kMaxExtentCount && 2 * kBatchSize <= kMaxTransferSize);
+static_assert(kMaxExtentsPerBatch <= kMaxExtentCount);
+static_assert(kMaxCodedBatchSize + kBatchSize <= kMaxTransferSize);
 static_assert(kBlockSize % kChecksumChunkSize == 0, "no checksum chunk may span two blocks");
 
 // Replaces each 0 in `checksums` with the checksum of that chunk of `payload`.
@@ -51,7 +52,7 @@ void run_payload_copies(std::span<const PayloadCopy> copies) {
 }
 
 bool BatchBuilder::is_full() const {
-  return size_ >= kBatchSize || extents_.size() >= kMaxExtentsPerBatch;
+  return size_ >= full_size_ || extents_.size() >= kMaxExtentsPerBatch;
 }
 
 void BatchBuilder::add_extent(uint64_t offset, std::string_view bytes, ClusterTime stamp,
@@ -119,7 +120,8 @@ void BatchBuilder::append_to_small_payload(std::string_view bytes) {
 
 void BatchBuilder::add_block(size_t min_size) {
   const std::string_view prefix = small_payload_ ? *small_payload_ : std::string_view();
-  const size_t missing_size = is_memory_scarce() ? 0 : kBatchSize - std::min(size_, kBatchSize);
+  const size_t missing_size =
+      is_memory_scarce() ? 0 : std::min(kBatchSize, full_size_ - std::min(size_, full_size_));
   Buffer data = Buffer::allocate(std::max(prefix.size() + min_size, std::min(size_, missing_size)));
   data.resize(prefix.size());
   std::ranges::copy(prefix, data.data());

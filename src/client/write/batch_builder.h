@@ -8,8 +8,10 @@
 
 namespace leasefs::client {
 
-// A batch is sealed once it has this much payload, and no extent is longer.
+// A batch of mirrors is sealed once it has this much payload, and no extent is longer.
 inline constexpr size_t kBatchSize = kMiB;
+// An erasure-coded one has that for each data shard, up to this size. See journal/fragment-cost.md.
+inline constexpr size_t kMaxCodedBatchSize = 4 * kMiB;
 
 // Fills space that a batch has reserved. Distinct copies may run on different threads.
 struct PayloadCopy {
@@ -28,7 +30,9 @@ void run_payload_copies(std::span<const PayloadCopy> copies);
 class BatchBuilder {
  public:
   // `seal` is invoked when `buffer` wants the batch to be sent.
-  BatchBuilder(WriteBuffer& buffer, Callback seal) : reservation_(buffer, std::move(seal)) {}
+  BatchBuilder(WriteBuffer& buffer, Callback seal, uint32_t data_shard_count = 1)
+      : reservation_(buffer, std::move(seal), data_shard_count),
+        full_size_(std::min(data_shard_count * kBatchSize, kMaxCodedBatchSize)) {}
 
   [[nodiscard]] size_t get_size() const { return size_; }
   [[nodiscard]] bool is_full() const;
@@ -60,6 +64,7 @@ class BatchBuilder {
   void add_block(size_t min_size);
 
   WriteBuffer::Reservation reservation_;
+  size_t full_size_;
   std::shared_ptr<std::string> small_payload_;  // Null once there is a block.
   std::vector<Block> blocks_;
   std::vector<Extent> extents_;

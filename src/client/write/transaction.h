@@ -17,8 +17,8 @@ namespace leasefs::client {
 
 // A batch from its first extent until every writable replica has acknowledged it.
 struct PendingBatch {
-  PendingBatch(Runtime& runtime, WriteBuffer& buffer, Callback seal)
-      : builder(buffer, std::move(seal)), changed(runtime) {}
+  PendingBatch(Runtime& runtime, WriteBuffer& buffer, Callback seal, uint32_t data_shard_count = 1)
+      : builder(buffer, std::move(seal), data_shard_count), changed(runtime) {}
 
   BatchBuilder builder;
   std::optional<pb::LostWrites> lost_writes;  // In place of the builder's extents.

@@ -13,16 +13,21 @@ constexpr uint64_t kMinBytesToSendEarly = 2 * kMiB;
 constexpr Duration kMaxPartialBatchAge = 500ms;
 // See has_many_tiny_batches().
 constexpr size_t kMaxTinyBatchCountToSendEarly = 16;
+constexpr uint64_t kTinyFragmentSize = 32 * kKiB;
+// Bounds the time for which the links are idle. See journal/fragment-cost.md.
+constexpr uint64_t kMaxTinyFragmentBytes = 32 * kMiB;
 constexpr SizeLimit kRingSizeLimit{"staging_ring_size", kMiB, 256};
 constexpr uint64_t kMinRingSize = 64 * kKiB;
 
 }  // namespace
 
-WriteBuffer::Reservation::Reservation(WriteBuffer& buffer, Callback seal)
+WriteBuffer::Reservation::Reservation(WriteBuffer& buffer, Callback seal, uint32_t data_shard_count)
     : buffer_(buffer),
       seal_(std::move(seal)),
       creation_time_(buffer.runtime_.get_time()),
+      tiny_size_(data_shard_count > 1 ? data_shard_count * kTinyFragmentSize : kMinBatchCost),
       position_(buffer.partial_batches_.insert(buffer.partial_batches_.end(), this)) {
+  buffer.total_tiny_size_ += tiny_size_;
   if (!buffer.age_timer_) {
     buffer.age_timer_.emplace(buffer.runtime_, kAgeCheckInterval,
                               [&buffer] { buffer.handle_age_timer(); });
@@ -49,6 +54,7 @@ void WriteBuffer::Reservation::mark_sealed() {
   buffer_.window_.add_backlog(byte_count_);
   buffer_.partial_batches_.erase(*position_);
   buffer_.partial_bytes_ -= byte_count_;
+  buffer_.total_tiny_size_ -= tiny_size_;
   position_.reset();
 }
 
@@ -66,7 +72,8 @@ bool WriteBuffer::has_room() const {
 
 bool WriteBuffer::has_many_tiny_batches() const {
   return partial_batches_.size() > kMaxTinyBatchCountToSendEarly &&
-         partial_bytes_ < partial_batches_.size() * kMinBatchCost;
+         partial_bytes_ < std::max(partial_batches_.size() * kMinBatchCost,
+                                   std::min(total_tiny_size_, kMaxTinyFragmentBytes));
 }
 
 void WriteBuffer::select_file(FileId file_id, const std::shared_ptr<Callback>& seal_batches) {

@@ -16,8 +16,9 @@ class WriteBuffer {
   // The memory of one batch, which is partial until mark_sealed().
   class Reservation {
    public:
-    // `seal` must call mark_sealed() or destroy the Reservation.
-    Reservation(WriteBuffer& buffer, Callback seal);
+    // `seal` must call mark_sealed() or destroy the Reservation. The batch is split among
+    // `data_shard_count` servers.
+    Reservation(WriteBuffer& buffer, Callback seal, uint32_t data_shard_count = 1);
     Reservation(const Reservation&) = delete;
     Reservation& operator=(const Reservation&) = delete;
     ~Reservation();
@@ -34,6 +35,7 @@ class WriteBuffer {
     WriteBuffer& buffer_;
     Callback seal_;
     LocalTime creation_time_;
+    uint64_t tiny_size_;  // See has_many_tiny_batches().
     uint64_t byte_count_ = 0;
     bool is_straggling_ = false;
     std::optional<std::list<Reservation*>::iterator> position_;  // Set while partial.
@@ -69,7 +71,8 @@ class WriteBuffer {
  private:
   [[nodiscard]] uint64_t get_sealed_bytes() const { return used_bytes_ - partial_bytes_; }
   // Tiny batches cost processor time and almost no transfer time, so they are not sealed by age. At
-  // the commit they are larger, and are sent in groups. See journal/small-batches.md.
+  // the commit they are larger, and are sent in groups. See journal/small-batches.md. The same
+  // holds for much larger erasure-coded batches, each of which has a fragment for many servers.
   [[nodiscard]] bool has_many_tiny_batches() const;
   void seal_oldest_batch();
   void handle_age_timer();
@@ -79,6 +82,7 @@ class WriteBuffer {
   SendWindow& window_;
   uint64_t used_bytes_ = 0;
   uint64_t partial_bytes_ = 0;
+  uint64_t total_tiny_size_ = 0;  // Of the partial batches.
   uint64_t ring_bytes_ = 0;
   size_t ring_count_ = 0;
   std::list<Reservation*> partial_batches_;  // Oldest first.

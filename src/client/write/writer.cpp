@@ -355,9 +355,9 @@ void Writer::reserve_fragment(PayloadSlice& slice, WritePiece fragment, ClusterT
   const uint32_t stripe = striping.get_stripe(fragment.offset);
   std::shared_ptr<PendingBatch>& batch = open_->stripes[stripe].partial_batch;
   if (!batch) {
-    batch = std::make_shared<PendingBatch>(layout_.get_runtime(), buffer_, [this, stripe] {
-      sender_.send_partial_batch(open_, stripe);
-    });
+    batch = std::make_shared<PendingBatch>(
+        layout_.get_runtime(), buffer_,
+        [this, stripe] { sender_.send_partial_batch(open_, stripe); }, striping.data_shard_count);
     batch->space_charge = space_grant_.charge_batch(stripe);
     stager_.charge_batch(stripe);
   }

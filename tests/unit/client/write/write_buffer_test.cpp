@@ -11,12 +11,15 @@ class WriteBufferTest : public testing::Test {
  protected:
   using Batch = std::optional<WriteBuffer::Reservation>;
 
-  Batch& add_partial_batch(uint64_t byte_count) {
+  Batch& add_partial_batch(uint64_t byte_count, uint32_t data_shard_count = 1) {
     Batch& batch = batches.emplace_back();
-    batch.emplace(buffer, [this, &batch] {
-      batch->mark_sealed();
-      ++sealed_count;
-    });
+    batch.emplace(
+        buffer,
+        [this, &batch] {
+          batch->mark_sealed();
+          ++sealed_count;
+        },
+        data_shard_count);
     batch->add_bytes(byte_count);
     return batch;
   }
@@ -73,6 +76,22 @@ TEST_F(WriteBufferTest, ManyTinyBatchesAreNotSealedByAgeOrAChangeOfFile) {
   add_partial_batch(512 * kKiB);
   simulator.run_for(1s);
   EXPECT_EQ(sealed_count, 101);
+}
+
+TEST_F(WriteBufferTest, BatchesWithTinyFragmentsAreNotSealedByAgeUpToATotalSize) {
+  for (int index = 0; index < 500; ++index) add_partial_batch(64 * kKiB, 8);
+  simulator.run_for(5s);
+  EXPECT_EQ(sealed_count, 0);
+
+  for (int index = 0; index < 12; ++index) add_partial_batch(64 * kKiB, 8);
+  simulator.run_for(1s);
+  EXPECT_GT(sealed_count, 0);
+}
+
+TEST_F(WriteBufferTest, BatchesWithLargerFragmentsAreSealedByAge) {
+  for (int index = 0; index < 20; ++index) add_partial_batch(256 * kKiB, 8);
+  simulator.run_for(1s);
+  EXPECT_GT(sealed_count, 0);
 }
 
 TEST_F(WriteBufferTest, SendWindowLimitsTheCountOfAgedTinyBatches) {
