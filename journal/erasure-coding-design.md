@@ -40,7 +40,7 @@ it causes no CONFIRM.
 
 Two failures matter only where they share a stripe: for 4 files on 200 servers, 60% of the pairs do.
 One shard is then rebuilt, which takes up to 8 T / 20. That misses the target of 10% late in a long
-checkpoint. Summing the partial products along a chain of sources would need T / 20; it was not built.
+checkpoint. It takes T / 20 since [the sources decode](shard-rebuild.md).
 
 Measured with `tools/link_limited_stall.py --servers 40 --link-mib-s 8 --clients 80 --mounts 5 --pattern strided
 --erasure-coding 8+2 --at 0.8`, in turn, on 10 cores of a machine at a load average of about 100. The links allow 6.25 s.

@@ -271,7 +271,8 @@ Task<Status> Copier::copy_from_shards(Round& round, size_t peer_count) {
     }
     round.result.may_have_missed_bytes |= peer.reply->has_missing_disk();
     if (peer.reply->session_id() != 0) {
-      sources.emplace_back(server_.runtime, peer.channel, peer.shard_index, *peer.reply);
+      sources.emplace_back(server_.runtime, peer.channel, peers_[peer.server_id].address.address(),
+                           peer.shard_index, *peer.reply);
     }
     peers.push_back(std::move(peer));
   }

@@ -45,6 +45,7 @@ CopySource::CopySource(SharedContext& server, DiskRouter& router, rpc::Dispatche
   dispatcher.add_handler(rpc::Role::kServer, this, &CopySource::handle_list_extents);
   dispatcher.add_handler(rpc::Role::kServer, this, &CopySource::handle_fetch_extents);
   dispatcher.add_handler(rpc::Role::kServer, this, &CopySource::handle_fetch_fragments);
+  dispatcher.add_handler(rpc::Role::kServer, this, &CopySource::handle_decode_fragments);
   dispatcher.add_handler(rpc::Role::kServer, this, &CopySource::handle_close_copy);
 }
 
@@ -278,6 +279,13 @@ CopySource::Outcome<pb::FetchFragments> CopySource::handle_fetch_fragments(
   }
   reply.set_is_loss_permanent(!cells.has_read_error);
   co_return rpc::Response<pb::FetchFragments>(std::move(reply), std::move(cells.data.buffers));
+}
+
+CopySource::Outcome<pb::DecodeFragments> CopySource::handle_decode_fragments(
+    rpc::Call<pb::DecodeFragments> call) {
+  CO_ASSIGN_OR_RETURN(const Session* session, use_session(call.request.session_id()));
+  const DiskPointer disk = session->disk;
+  co_return co_await decode_service_.decode_fragments(disk->get_storage(), call.request);
 }
 
 CopySource::Outcome<pb::CloseCopy> CopySource::handle_close_copy(rpc::Call<pb::CloseCopy> call) {

@@ -1,6 +1,7 @@
 // The server side of peer.proto.
 #pragma once
 
+#include "data/copy/decode_service.h"
 #include "data/copy/peer.pb.h"
 #include "data/replica/fragment_io.h"
 #include "data/service/disk_router.h"
@@ -31,6 +32,7 @@ class CopySource {
   Outcome<pb::ListExtents> handle_list_extents(rpc::Call<pb::ListExtents> call);
   Outcome<pb::FetchExtents> handle_fetch_extents(rpc::Call<pb::FetchExtents> call);
   Outcome<pb::FetchFragments> handle_fetch_fragments(rpc::Call<pb::FetchFragments> call);
+  Outcome<pb::DecodeFragments> handle_decode_fragments(rpc::Call<pb::DecodeFragments> call);
   Outcome<pb::CloseCopy> handle_close_copy(rpc::Call<pb::CloseCopy> call);
 
   [[nodiscard]] Status check_request(const pb::OpenCopy::Request& request) const;
@@ -45,6 +47,7 @@ class CopySource {
   SharedContext& server_;
   DiskRouter& router_;
   std::map<uint64_t, Session> sessions_;
+  DecodeService decode_service_{server_.runtime, server_.network};
   TaskScope scope_;
 };
 

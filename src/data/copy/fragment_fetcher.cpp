@@ -135,20 +135,10 @@ struct FragmentFetcher::Transfer {
   }
 };
 
-FragmentFetcher::FragmentFetcher(CopyTarget target, ShardSources& sources) : target_(target) {
-  for (ShardSource& source : sources) sources_.push_back(&source);
-  // The order differs between the shards that are rebuilt at once, which spreads their reads.
-  const uint32_t own_index = target.replica.get_key().shard_index;
-  std::ranges::sort(sources_, {}, [own_index](const ShardSource* source) {
-    return std::tuple(source->shard_index != own_index, source->reply.is_incomplete(),
-                      source->shard_index - own_index, source->reply.session_id());
-  });
-}
-
 uint32_t FragmentFetcher::get_amplification() const {
   const bool has_twin = !sources_.empty() && !sources_.front()->reply.is_incomplete() &&
-                        sources_.front()->shard_index == target_.replica.get_key().shard_index;
-  return has_twin ? 1 : target_.replica.get_assignment().data_shard_count;
+                        sources_.front()->shard_index == target_.shard_index;
+  return has_twin ? 1 : target_.data_shard_count;
 }
 
 Task<Status> FragmentFetcher::fetch_cells(FragmentDrafts& drafts, bool is_repair) {
@@ -164,7 +154,7 @@ Task<Status> FragmentFetcher::fetch_cells(FragmentDrafts& drafts, bool is_repair
   if (is_repair || !has_enough_complete_sources()) {
     co_await remove_unobtainable_rows(transfer->needed);
   }
-  const uint32_t own_index = target_.replica.get_key().shard_index;
+  const uint32_t own_index = target_.shard_index;
   Status status;
   for (auto next = sources_.begin(); next != sources_.end() && status;) {
     size_t source_count = transfer->count_needed_sources();
@@ -174,14 +164,14 @@ Task<Status> FragmentFetcher::fetch_cells(FragmentDrafts& drafts, bool is_repair
     for (; next != sources_.end() && fetches.size() < source_count; ++next) {
       if ((*next)->status) fetches.push_back(fetch_from_source(**next, *transfer));
     }
-    status = co_await wait_for_all(target_.server.runtime, std::move(fetches));
+    status = co_await wait_for_all(target_.storage.get_runtime(), std::move(fetches));
   }
   const auto failure_count = std::make_shared<size_t>();
-  co_await target_.server.storage.run_computation(
+  co_await target_.storage.run_computation(
       byte_count, [transfer, failure_count] { *failure_count = transfer->decode_cells(); });
   if (*failure_count > 0) {
     spdlog::error("{} rows that were decoded for {} fail their checksums", *failure_count,
-                  target_.store.get_log().get_name());
+                  target_.name);
   }
   drafts = std::move(transfer->drafts);
   const bool is_complete = std::ranges::all_of(
@@ -198,8 +188,7 @@ bool FragmentFetcher::has_enough_complete_sources() const {
     if (source->status && !source->reply.is_incomplete())
       shards |= get_shard_bit(source->shard_index);
   }
-  return can_restore_shard(shards, target_.replica.get_key().shard_index,
-                           target_.replica.get_assignment().data_shard_count);
+  return can_restore_shard(shards, target_.shard_index, target_.data_shard_count);
 }
 
 Task<> FragmentFetcher::remove_unobtainable_rows(FragmentRowsList& fragments) {
@@ -238,8 +227,7 @@ Task<Status> FragmentFetcher::fetch_from_source(ShardSource& source, Transfer& t
   pb::FetchFragments::Request request = encode_fetch_request(requested);
   // Only the source of a move serves many targets. Deferring one of k would waste the other
   // replies.
-  request.set_is_background(!target_.replica.is_copy_urgent() &&
-                            source.shard_index == target_.replica.get_key().shard_index);
+  request.set_is_background(!target_.is_urgent() && source.shard_index == target_.shard_index);
   uint64_t byte_count = 0;
   for (const FragmentRows& fragment : requested) {
     for (const ByteRange rows : fragment.rows.get_ranges()) {
@@ -251,38 +239,38 @@ Task<Status> FragmentFetcher::fetch_from_source(ShardSource& source, Transfer& t
       co_await source.session.fetch_from_source<pb::FetchFragments>(std::move(request), byte_count);
   if (has_error(response, ErrorCode::kRetryLater)) co_return tl::unexpected(response.error());
   Status status = response.map([](const auto&) {});
-  if (status) status = co_await add_reply(source, requested, std::move(*response), transfer);
+  const auto get_cells = [&](size_t index) -> CellMap& {
+    return source.shard_index == target_.shard_index
+               ? transfer.drafts[index].cells
+               : transfer.peer_cells[index][source.shard_index];
+  };
+  if (status) {
+    may_have_missed_bytes_ |= !response->reply.is_loss_permanent();
+    status = co_await take_fetched_cells(target_.storage, requested, source.shard_index,
+                                         response->reply, std::move(response->payload), get_cells);
+  }
   if (!status) source.status = std::move(status);
   co_return Status();
 }
 
-Task<Status> FragmentFetcher::add_reply(const ShardSource& source,
-                                        const FragmentRowsList& requested,
-                                        rpc::Response<pb::FetchFragments> response,
-                                        Transfer& transfer) {
-  const pb::FetchFragments::Reply& reply = response.reply;
-  Buffer bytes = make_contiguous(response.payload);
-  CO_RETURN_IF_ERROR(
-      co_await verify_payload(target_.server.storage, bytes, reply.chunk_checksums()));
-  may_have_missed_bytes_ |= !reply.is_loss_permanent();
+Task<Status> take_fetched_cells(Storage& storage, const FragmentRowsList& requested,
+                                uint32_t shard_index, const pb::FetchFragments::Reply& reply,
+                                BufferList payload, std::function<CellMap&(size_t)> get_cells) {
+  Buffer bytes = make_contiguous(payload);
+  CO_RETURN_IF_ERROR(co_await verify_payload(storage, bytes, reply.chunk_checksums()));
   bool is_valid = std::ssize(requested) == reply.batches_size();
   for (size_t index = 0; index < requested.size() && is_valid; ++index) {
     const RangeSet rows = RangeSet::decode_ranges(reply.batches(index).rows());
     if (rows.is_empty()) continue;
-    FragmentDraft& draft = transfer.drafts[index];
-    const StoredFragment& fragment = draft.get_fragment();
     RangeSet unrequested = rows;
     for (const ByteRange range : requested[index].rows.get_ranges())
       unrequested.remove_range(range);
-    is_valid =
-        unrequested.is_empty() && take_cells(fragment.geometry, source.shard_index, rows, bytes,
-                                             source.shard_index == fragment.shard_index
-                                                 ? draft.cells
-                                                 : transfer.peer_cells[index][source.shard_index]);
+    is_valid = unrequested.is_empty() && take_cells(requested[index].payload->fragment->geometry,
+                                                    shard_index, rows, bytes, get_cells(index));
   }
   if (is_valid && bytes.empty()) co_return Status();
   co_return make_error(ErrorCode::kCorrupt, "shard {} sent rows that were not requested",
-                       source.shard_index);
+                       shard_index);
 }
 
 }  // namespace leasefs::data

@@ -5,7 +5,6 @@
 #include <bit>
 #include <list>
 
-#include "data/copy/copy_target.h"
 #include "data/copy/peer_session.h"
 #include "data/replica/fragment_io.h"
 
@@ -18,24 +17,42 @@ inline bool can_restore_shard(ShardMask shards, uint32_t shard_index, uint32_t d
 }
 
 struct ShardSource {
-  ShardSource(Runtime& runtime, rpc::ChannelPointer channel, uint32_t shard_index,
-              pb::OpenCopy::Reply reply)
+  ShardSource(Runtime& runtime, rpc::ChannelPointer channel, std::string address,
+              uint32_t shard_index, pb::OpenCopy::Reply reply)
       : session(runtime, std::move(channel), reply.session_id()),
+        address(std::move(address)),
         shard_index(shard_index),
         reply(std::move(reply)) {}
 
   PeerSession session;
+  std::string address;
   uint32_t shard_index;
   pb::OpenCopy::Reply reply;
   Status status;  // After an error, it is not asked again.
 };
 using ShardSources = std::list<ShardSource>;
 
+// Verifies `payload`, and moves its cells to get_cells(i) for each element i of `requested`.
+Task<Status> take_fetched_cells(Storage& storage, const FragmentRowsList& requested,
+                                uint32_t shard_index, const pb::FetchFragments::Reply& reply,
+                                BufferList payload, std::function<CellMap&(size_t)> get_cells);
+
 class FragmentFetcher {
  public:
-  FragmentFetcher(CopyTarget target, ShardSources& sources);
+  // The shard whose cells are fetched.
+  struct Target {
+    Storage& storage;
+    uint32_t shard_index = 0;
+    uint32_t data_shard_count = 0;
+    std::string name;  // For log messages.
+    std::function<bool()> is_urgent = [] { return true; };
+  };
 
-  // The bytes that arrive for each byte of this shard.
+  // `sources` has the best one first.
+  FragmentFetcher(Target target, std::vector<ShardSource*> sources)
+      : target_(std::move(target)), sources_(std::move(sources)) {}
+
+  // The bytes that the sources send for each byte of this shard.
   [[nodiscard]] uint32_t get_amplification() const;
   // Adds the needed cells that the sources can supply. Fails if some remain and a source has
   // failed, or with kRetryLater if a source defers the transfer.
@@ -51,11 +68,9 @@ class FragmentFetcher {
   // otherwise fetch its remaining cells each time.
   Task<> remove_unobtainable_rows(FragmentRowsList& fragments);
   Task<Status> fetch_from_source(ShardSource& source, Transfer& transfer);
-  Task<Status> add_reply(const ShardSource& source, const FragmentRowsList& requested,
-                         rpc::Response<pb::FetchFragments> response, Transfer& transfer);
 
-  CopyTarget target_;
-  std::vector<ShardSource*> sources_;  // The best first.
+  Target target_;
+  std::vector<ShardSource*> sources_;
   bool may_have_missed_bytes_ = false;
 };
 

@@ -25,7 +25,13 @@ class PeerSession {
   PeerSession(Runtime& runtime, rpc::ChannelPointer channel, uint64_t session_id)
       : channel_(std::move(channel)), session_id_(session_id), fetch_window_(runtime) {}
   PeerSession(const PeerSession&) = delete;
-  ~PeerSession() { close_session(*channel_, session_id_); }
+  ~PeerSession() {
+    if (!is_borrowed_) close_session(*channel_, session_id_);
+  }
+
+  // Leaves the session open, because another server has opened it.
+  void mark_borrowed() { is_borrowed_ = true; }
+  [[nodiscard]] bool is_connected() const { return channel_->is_open(); }
 
   // Ends a session that was opened and not used.
   static void close_session(rpc::Channel& channel, uint64_t session_id);
@@ -61,6 +67,7 @@ class PeerSession {
 
   rpc::ChannelPointer channel_;
   uint64_t session_id_;
+  bool is_borrowed_ = false;
   Status fetch_status_;
   FetchWindow fetch_window_;
 };

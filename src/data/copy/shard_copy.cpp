@@ -9,7 +9,35 @@ namespace {
 // A transfer from several sources may be this many times as large as that from one.
 constexpr uint64_t kDecodedTransferFactor = 2;
 
+// The order differs between the shards that are rebuilt at once, which spreads their reads.
+std::vector<ShardSource*> rank_sources(ShardSources& sources, uint32_t own_index) {
+  std::vector<ShardSource*> ranked;
+  for (ShardSource& source : sources) ranked.push_back(&source);
+  std::ranges::sort(ranked, {}, [own_index](const ShardSource* source) {
+    return std::tuple(source->shard_index != own_index, source->reply.is_incomplete(),
+                      source->shard_index - own_index, source->reply.session_id());
+  });
+  return ranked;
+}
+
 }  // namespace
+
+ShardCopy::ShardCopy(CopyTarget target, ShardSources& sources)
+    : target_(target),
+      fetcher_({.storage = target.server.storage,
+                .shard_index = target.replica.get_key().shard_index,
+                .data_shard_count = target.replica.get_assignment().data_shard_count,
+                .name = target.store.get_log().get_name(),
+                .is_urgent = [this] { return target_.replica.is_copy_urgent(); }},
+               rank_sources(sources, target.replica.get_key().shard_index)),
+      delegator_(target.server.storage, sources) {}
+
+Task<Status> ShardCopy::fetch_cells(FragmentDrafts& drafts) {
+  if (!is_repairing_ && fetcher_.get_amplification() > 1) {
+    co_await delegator_.add_decoded_cells(drafts);
+  }
+  co_return co_await fetcher_.fetch_cells(drafts, is_repairing_);
+}
 
 uint64_t ShardCopy::get_transfer_size() const {
   return target_.get_transfer_size() * kDecodedTransferFactor /
@@ -61,7 +89,7 @@ Task<Status> ShardCopy::transfer_batches(ShardSource& source,
                          fragments.size(), sizes.size());
   }
   FragmentDrafts drafts = create_drafts(std::move(fragments));
-  CO_RETURN_IF_ERROR(co_await fetcher_.fetch_cells(drafts));
+  CO_RETURN_IF_ERROR(co_await fetch_cells(drafts));
   std::vector<Task<Status>> appends;
   for (size_t i = 0; i < drafts.size(); ++i) {
     attempted_batches_.insert(get_batch_id(batches[i]));
@@ -175,7 +203,7 @@ Task<Status> ShardCopy::transfer_fragments(FragmentRowsList fragments,
                                            PayloadReplacements& replacements) {
   FragmentDrafts drafts = create_drafts(std::move(fragments));
   co_await add_original_cells(target_.store, drafts);
-  const Status status = co_await fetcher_.fetch_cells(drafts, is_repairing_);
+  const Status status = co_await fetch_cells(drafts);
   if (has_error(status, ErrorCode::kRetryLater)) co_return status;
   const uint64_t byte_count = remove_useless_drafts(target_.store, drafts);
   CO_RETURN_IF_ERROR(target_.server.storage.check_copy_space(byte_count));

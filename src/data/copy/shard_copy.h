@@ -1,14 +1,14 @@
 // Fetches what one shard of an erasure-coded stripe lacks, with a session on each of its peers.
 #pragma once
 
-#include "data/copy/fragment_fetcher.h"
+#include "data/copy/copy_target.h"
+#include "data/copy/decode_delegator.h"
 
 namespace leasefs::data {
 
 class ShardCopy {
  public:
-  ShardCopy(CopyTarget target, ShardSources& sources)
-      : target_(target), fetcher_(target, sources) {}
+  ShardCopy(CopyTarget target, ShardSources& sources);
 
   // Copies the uncommitted batches of `source` that the store lacks. It skips those of which the
   // sources have too few fragments: their client has not finished sending them, or they are lost.
@@ -25,6 +25,7 @@ class ShardCopy {
  private:
   // Of this shard's bytes.
   [[nodiscard]] uint64_t get_transfer_size() const;
+  Task<Status> fetch_cells(FragmentDrafts& drafts);
   Task<Status> transfer_batches(ShardSource& source, const PeerSession::BatchTransfer& transfer);
   // Inserts a page of a peer's extents into `index`. A batch that is not in `payloads` gets a
   // payload without rows.
@@ -36,6 +37,7 @@ class ShardCopy {
 
   CopyTarget target_;
   FragmentFetcher fetcher_;
+  DecodeDelegator delegator_;
   absl::btree_set<BatchId> attempted_batches_;
   bool is_repairing_ = false;
 };

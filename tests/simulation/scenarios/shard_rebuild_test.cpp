@@ -12,6 +12,11 @@ class ShardRebuildScenario : public ShardScenario {
     cluster.get_monitor().observe_replies<pb::FetchFragments>(
         [this](const auto& /*call*/, const auto& /*request*/, const auto& /*reply*/,
                const auto& payload) { fetched_bytes += get_total_size(payload); });
+    cluster.get_monitor().observe_replies<pb::DecodeFragments>(
+        [this](const auto& call, const auto& /*request*/, const auto& /*reply*/,
+               const auto& payload) {
+          decoded_bytes[call.callee->get_name()] += get_total_size(payload);
+        });
   }
 
   void wait_for_rebuild() {
@@ -33,6 +38,7 @@ class ShardRebuildScenario : public ShardScenario {
   }
 
   uint64_t fetched_bytes = 0;
+  std::map<std::string, uint64_t> decoded_bytes;  // By the decoder's name.
 };
 
 class SpareShardScenario : public ShardRebuildScenario {
@@ -59,6 +65,56 @@ TEST_F(ShardRebuildScenario, ARebuildFetchesOnlyLiveRowsFromFourShards) {
   replace_disks({1});
   wait_for_rebuild();
   EXPECT_EQ(fetched_bytes, kMiB);
+}
+
+TEST_F(ShardRebuildScenario, AllSourcesDecodeAPartOfTheShard) {
+  commit_bytes(0, 20 * kMiB);
+  close_writer();
+  for (const uint32_t shard_index : {1, 5}) {
+    decoded_bytes.clear();
+    fetched_bytes = 0;
+    replace_disks({shard_index});
+    wait_for_rebuild();
+    EXPECT_EQ(fetched_bytes, 20 * kMiB);
+    EXPECT_THAT(decoded_bytes,
+                testing::AllOf(testing::SizeIs(5), testing::Each(testing::Pair(testing::_, kMiB))));
+  }
+  expect_content_without({0, 2});
+}
+
+TEST_F(ShardRebuildScenario, TheTargetDecodesIfItsSourcesCannotReachEachOther) {
+  commit_bytes(0, 16 * kMiB);
+  close_writer();
+  const DataMachine& target = find_shard(1);
+  for (const auto& source : cluster.get_data_machines()) {
+    for (const auto& other : cluster.get_data_machines()) {
+      if (source == other || source.get() == &target || other.get() == &target) continue;
+      cluster.get_network().set_blocked(source->get_node(), other->get_node(), true);
+    }
+  }
+  replace_disks({1});
+  simulator.run_for(2s);
+  ASSERT_THAT(cluster.wait_until_healthy(6s), is_ok());
+  EXPECT_THAT(decoded_bytes, testing::IsEmpty());
+  cluster.get_network().heal_partitions();
+  expect_content_without({0, 2});
+}
+
+TEST_F(ShardRebuildScenario, DecodersDoNotWaitForASourceThatIsDown) {
+  commit_bytes(0, 16 * kMiB);
+  close_writer();
+  DataMachine& source = find_shard(2);
+  replace_disks({1});
+  ASSERT_TRUE(simulator.run_until([&] { return fetched_bytes > 0; }));
+  source.get_node().set_paused(true);
+  const auto is_rebuilt = [](const pb::GetStatus::Reply& status) {
+    return std::ranges::count(status.data_servers(), 4 * kMiB,
+                              &pb::DataServerStatus::copied_bytes) == 1;
+  };
+  EXPECT_THAT(cluster.wait_for_status(is_rebuilt, 4s), is_ok());
+  source.get_node().set_paused(false);
+  wait_for_rebuild();
+  expect_content_without({0, 2});
 }
 
 TEST_F(ShardRebuildScenario, RowsOfTooFewShardsAreNotFetchedUntilAnotherOneReturns) {
