@@ -69,6 +69,7 @@ Status decode_part(pb::Write::Part& message, Buffer payload, std::span<const uin
   RETURN_IF_ERROR(check_permission(ticket, checker, message.stripe(), batch, extents));
   part.key = {ticket.file_id(), message.stripe(), batch.fragment().shard_index()};
   for (const Extent& extent : extents) part.original_size += extent.length;
+  if (batch.has_fragment()) part.original_size /= batch.fragment().data_shard_count();
   // A compressed block spans several fragments, so only a reader can verify it.
   if (batch.has_blocks() && !batch.has_fragment()) {
     part.blocks_to_verify = std::make_unique<pb::BlockTable>(batch.blocks());
