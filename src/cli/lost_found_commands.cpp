@@ -77,18 +77,18 @@ Status export_diverged_replicas(const ExportOptions& options) {
   }
   ASSIGN_OR_RETURN(const auto output,
                    admin::LocalDestination::open(options.output_path, S_IRUSR | S_IWUSR));
+  ASSIGN_OR_RETURN(const auto stripes, data::group_diverged_logs(options.log_paths));
   uint64_t total_bytes = 0;
-  for (const std::filesystem::path& log_path : options.log_paths) {
+  for (const data::DivergedLogs& logs : stripes) {
     ASSIGN_OR_RETURN(const uint64_t byte_count,
-                     data::export_diverged_replica(
-                         log_path, options.output_path.parent_path() / admin::make_temporary_name(),
+                     data::export_diverged_stripe(
+                         logs, options.output_path.parent_path() / admin::make_temporary_name(),
                          output->get_descriptor()));
     total_bytes += byte_count;
   }
   RETURN_IF_ERROR(output->save_content());
   RETURN_IF_ERROR(output->commit());
-  print_result({{"stripe_count", options.log_paths.size()}, {"stored_bytes", total_bytes}},
-               options.is_json);
+  print_result({{"stripe_count", stripes.size()}, {"stored_bytes", total_bytes}}, options.is_json);
   return {};
 }
 
@@ -96,7 +96,9 @@ void add_export_command(CLI::App& group) {
   const auto options = std::make_shared<ExportOptions>();
   CLI::App& command = *group.add_subcommand(
       "export", "Write the bytes of diverged replicas to a local file; it needs no server");
-  command.add_option("LOG", options->log_paths, "The diverged-*.log of each stripe of one file")
+  command
+      .add_option("LOG", options->log_paths,
+                  "The diverged-*.log of each stripe of one file, or those of its shards")
       ->required();
   command.add_option("--output", options->output_path, "A new file; other stripes are holes")
       ->required();
