@@ -2,11 +2,16 @@
 
 import errno
 import os
+import random
 
 import pytest
 
-from cluster.workloads import MIB, assert_same_bytes, generate_bytes, run_benchmark
+from cluster import restores
+from cluster.test_compression import generate_field, sum_metric
+from cluster.workloads import (MIB, Checkpoint, ExpectedFiles, assert_same_bytes, generate_bytes,
+                               run_benchmark)
 from support.cluster import get_server_status
+from support.loop_disk import LoopDisk, cycle_power, has_loop_devices
 
 ENABLING_VARIABLE = "LEASEFS_TEST_ERASURE_CODING"
 
@@ -36,6 +41,12 @@ def read_file(cluster, path, local_path):
 
 def list_holders(cluster, path):
     return cluster.run_json_command("layout", path)["stripes"][0]["servers"]
+
+
+def verify_without_servers(files, *nodes):
+    files.cluster.wait_until_healthy()
+    files.cluster.kill_nodes(*nodes)
+    files.verify_files()
 
 
 def test_erasure_coding_is_refused_unless_it_is_enabled(start_cluster, monkeypatch):
@@ -135,3 +146,137 @@ def test_quota_counts_the_bytes_of_the_file(start_coded_cluster):
     with pytest.raises(OSError) as failure:
         path.with_name("other").write_bytes(generate_bytes(2 * MIB))
     assert failure.value.errno == errno.EDQUOT
+
+
+@pytest.mark.skipif(not has_loop_devices(), reason="needs root and loop devices")
+def test_commits_survive_a_power_loss_on_every_data_server(start_coded_cluster, request, is_soak):
+    cluster = start_coded_cluster(4, "2+2", metadata_servers=1)
+    disks = {}
+    for node in cluster.list_nodes("ds"):
+        cluster.wipe_disk(node)
+        disks[node] = LoopDisk(cluster.directory / f"{node}.image", cluster.get_disk_path(node),
+                               1024 * MIB)
+        request.addfinalizer(disks[node].remove)
+    cluster.start_nodes(list(disks))
+    files = ExpectedFiles(cluster)
+    for index in range(20 if is_soak else 3):
+        cluster.wait_until_healthy()
+        client = cluster.start_client()
+        client.open_file(f"/coded/uncommitted{index}", "w").write(0, generate_bytes(10 * MIB))
+        files.record_write(f"/coded/uncommitted{index}", 0, b"")
+        path, offset = f"/coded/file{index // 2}", random.randrange(MIB)
+        data = generate_bytes(random.randrange(6 * MIB))
+        client.write_file(path, data, offset)
+        cycle_power(cluster, disks, [client])
+        files.record_write(path, offset, data)
+        cluster.start_nodes(list(disks))
+        files.verify_files()
+    verify_without_servers(files, "ds0", "ds3")
+
+
+def test_checkpoint_survives_an_old_and_an_empty_disk_at_once(start_coded_cluster):
+    cluster = start_coded_cluster(6)
+    files = ExpectedFiles(cluster)
+    with Checkpoint(files, "/coded/checkpoint", sync_interval=20):
+        cluster.copy_disk("ds0")
+        cluster.start_node("ds0")
+    cluster.wait_until_healthy()
+    files.write_range("/coded/checkpoint", 1000, 5 * MIB)
+    cluster.wait_until_healthy()
+    with Checkpoint(files, "/coded/next") as checkpoint:
+        cluster.restore_disk("ds0")
+        cluster.wipe_disk("ds1")
+        cluster.start_nodes(["ds0", "ds1"])
+        checkpoint.wait_for_progress()
+    verify_without_servers(files, "ds2", "ds3")
+
+
+def test_truncates_appends_and_holes_of_compressed_bytes(start_coded_cluster):
+    cluster = start_coded_cluster(6)
+    cluster.run_command("striping", "set", "/coded", "--compression=always")
+    paths = [cluster.mount().path / "coded/file" for _ in range(2)]
+    content = bytearray(generate_field(12 * MIB))
+    paths[0].write_bytes(content)
+    assert cluster.run_json_command("stat", "--stored", "/coded/file")["stored_bytes"] < 8 * MIB
+    assert 1.5 < (sum_metric(cluster, "original_written_bytes")
+                  / sum_metric(cluster, "written_bytes")) < 3
+    for index, size in enumerate([7 * MIB + 1, 9 * MIB + 5, 5 * MIB - 4097, 6 * MIB]):
+        os.truncate(paths[index % 2], size)
+        content = content[:size].ljust(size, b"\0")
+        for path, record in zip(paths, [b"line\n", generate_field(100_000)]):
+            with open(path, "ab") as file:
+                file.write(record)
+            content += record
+    files = ExpectedFiles(cluster)
+    files.record_write("/coded/file", 0, content)
+    files.write_range("/coded/file", 20 * MIB, 1)
+    files.verify_files()
+    cluster.run_command("fsck")
+    verify_without_servers(files, "ds0", "ds1")
+
+
+def test_scrub_repairs_corrupt_cells_on_two_servers(start_coded_cluster):
+    cluster = start_coded_cluster(6)
+    files = ExpectedFiles(cluster)
+    files.write_range("/coded/file", 0, 12 * MIB)
+    restores.wait_until_fsck_passes(cluster)
+    content = files.contents["/coded/file"]
+    cells = [content[offset:offset + 64] for offset in range(0, len(content), 65 * 4096)]
+    for node in list_holders(cluster, "/coded/file")[:2]:
+        cluster.stop_node(node)
+        assert cluster.flip_bits(node, lambda data: [data.find(cell) for cell in cells
+                                                     if cell in data]) > 0
+        restores.start_in_turn(cluster, [node])
+    cluster.wait_until_healthy()
+    assert cluster.run_json_command("scrub", "--wait")["corrupt_count"] > 0
+    assert cluster.run_json_command("scrub", "--wait")["corrupt_count"] == 0
+    verify_without_servers(files, *list_holders(cluster, "/coded/file")[2:4])
+
+
+def test_restore_without_two_disks_keeps_each_file_or_sets_it_aside(start_coded_cluster):
+    cluster = start_coded_cluster(6, metadata_servers=1, repair_delay="1s")
+    files = ExpectedFiles(cluster)
+    for name in ("unchanged", "overwritten", "cut"):
+        files.write_range(f"/coded/{name}", 0, 5 * MIB + 3)
+    backup_path = restores.take_backup(cluster)
+    files.write_range("/coded/overwritten", MIB - 7, 6 * MIB)
+    restores.truncate_file(files, "/coded/cut", MIB + 5)
+    files.write_range("/coded/created", 0, 3 * MIB + 11)
+    created_id = restores.get_file_id(cluster, "/coded/created")
+    restores.wait_until_fsck_passes(cluster)
+    cluster.wipe_disk("ds0")
+    cluster.wipe_disk("ds1")
+
+    assert restores.restore_cluster(cluster, backup_path)["restored_file_count"] == 1
+    assert restores.recover_known_files(cluster) == ["/coded/cut", "/coded/overwritten"]
+    restores.recover_file(cluster, created_id, "/coded/created")
+    assert cluster.run_json_command("layout", "/coded/created")["erasure_coding"] == "4+2"
+    for path in files.contents:
+        files.write_range(path, 500, 1000)
+    restores.wait_until_fsck_passes(cluster)
+    verify_without_servers(files, "ds2", "ds3")
+
+
+def test_export_decodes_any_four_shards(start_coded_cluster, tmp_path):
+    cluster = start_coded_cluster(6, metadata_servers=1)
+    cluster.run_command("striping", "set", "/coded", "--compression=always", "--stripe-count=2")
+    files = ExpectedFiles(cluster)
+    field = generate_field(11 * MIB)
+    cluster.start_client().write_file("/coded/file", field)
+    files.record_write("/coded/file", 0, field)
+    files.write_range("/coded/file", MIB - 100, MIB)
+    restores.wait_until_fsck_passes(cluster)
+    restores.stop_data_servers(cluster)
+    for path in cluster.directory.glob("ds*/data/*-*"):
+        path.rename(path.with_name(f"diverged-1-{path.name}"))
+    logs = [sorted(cluster.get_disk_path(node).glob("diverged-*.log"))
+            for node in cluster.list_nodes("ds")]
+
+    for index, selected in enumerate([logs, logs[:4], logs[2:]]):
+        output_path = tmp_path / f"output{index}"
+        result = cluster.run_json_command("lost-found", "export", *sum(selected, []), "--output",
+                                          output_path)
+        assert result == {"stripe_count": 2, "stored_bytes": len(field)}
+        assert_same_bytes(output_path.read_bytes(), files.contents["/coded/file"], "the export")
+    assert "needs 4 logs" in get_error(cluster, "lost-found", "export", *sum(logs[:3], []),
+                                       "--output", tmp_path / "refused")

@@ -47,6 +47,7 @@ std::vector<DecodeDelegator::Decoder*> DecodeDelegator::rank_decoders() {
 
 Task<> DecodeDelegator::add_decoded_cells(FragmentDrafts& drafts) {
   FragmentRowsList requested;
+  requested.reserve(drafts.size());
   for (const FragmentDraft& draft : drafts) {
     requested.emplace_back(draft.original.payload, draft.find_needed_rows());
   }
