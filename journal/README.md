@@ -76,6 +76,8 @@ Some decisions have been [superseded](#superseded-decisions).
 | [placement-rings](placement-rings.md) | Stripes computed from shared rings, four per server | A late hang adds 2.0 s in place of 6.1; a small file takes 0.8 kB, from 15 |
 | [erasure-coding-design](erasure-coding-design.md) | Each batch is split into k+m fragments; shards lie on shared groups; the first failure copies nothing | 1.25 bytes sent in place of 2 |
 | [fragment-format](fragment-format.md) | Rows of 4 KiB cells, which each shard frees alone; a read takes the replies with equal maps | Behind links, 8+2 is 1.56 to 1.65 times as fast as two mirrors |
+| [fragment-cost](fragment-cost.md) | Shards have batches and READs of up to 4 MiB, and small fragments wait for the commit | Half the WRITEs of a short strided checkpoint on idle links |
+| [shard-rebuild](shard-rebuild.md) | The sources of a rebuild decode in turn | A late double failure ends at 7.8 to 8.6 s in place of 8.6 to 9.9 |
 | [ten-million-files](ten-million-files.md) | A quarter of etcd's quota; paced listings; batches in `fsck` | 10 million files in 8.4 GB; `fsck` is about ten times as fast |
 | [capacity-weights](capacity-weights.md) | Equal shares until they would strand space | `df` is true with one large server |
 | [degraded-servers](degraded-servers.md) | Clients' reports count only with other evidence | No false alarm, from 628; a slow disk costs 2 s in place of 15 |
