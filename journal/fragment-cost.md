@@ -37,3 +37,34 @@ Strided records through mounts, 8+2, four files, every run verified. The stripe 
 | Stored bytes of 1,600 MiB of segments on 50 servers | 1.280, 1.279, 1.279 | 1.269, 1.270, 1.270 |
 
 These runs had all three changes. Only the second affects ranks with batches below 1 MiB, and only the first affects the stored bytes of segments.
+
+## Against two mirrors
+
+Three alternating runs through mounts on 32 cores, all verified. **Six or seven clusters ran at once and filled the processors,** and the host delayed the
+first two rounds. So the stalls are upper bounds; [fragment-format](fragment-format.md#measured) has those of an idle machine. Running them together was a mistake.
+
+| Measure | Two mirrors | 8+2 |
+| --- | --- | --- |
+| Segmented stall on 20 servers, s | 9.55, 8.93, 8.43 | 5.66, 7.89, 6.49 |
+| Strided | 8.92, 9.29, 8.36 | 5.74, 6.64, 5.77 |
+| Grid | 10.09, 10.05, 9.15 | 6.45, 11.26, 6.27 |
+| Strided model data, of which `auto` compressed only a part | | 5.80, 12.79, 4.25 |
+| Strided on 50 servers | | 10.96, 13.30, 7.12 |
+| One of them hangs at 90% | | 12.53, 14.17, 9.17 |
+| Two hang | | 11.27, 15.69, 9.91 |
+| Two are killed | | 9.29, 14.79, 8.70 |
+| Strided restart read on 20 servers, MiB/s | 244, 196, 252 | 259, 166, 262 |
+| With two servers down | | 200, 191, 187 |
+| Stored bytes of 1,600 MiB of strided records on 50 servers | | 1.315, 1.324, 1.316 |
+| Rebuild of one of those servers, s | | 3.12, 3.36, 3.22 |
+| Its fullest link, MiB; the mean is 6.5 to 7.2 | | 12, 14, 15 |
+
+These ran alone, on 10 servers whose links are no limit:
+
+| Measure | Two mirrors | 8+2 |
+| --- | --- | --- |
+| Restart read of a grid, MiB/s | 2,867, 1,896, 3,176 | 1,285, 1,954, 2,107 |
+| Median direct read of 4 KiB, ms | 0.75, 1.21, 0.76 | 1.95, 1.28, 1.02 |
+| The same of 64 KiB | 0.90, 1.42, 0.81 | 2.91, 1.46, 1.11 |
+
+Wrong guess: that the calls per READ limit that restart. With READs of 4 MiB it still reaches about two thirds of mirrors.
