@@ -1,6 +1,7 @@
 """The caches of a mount and its kernel never return a result from before a completed change."""
 
 import contextlib
+import time
 
 import pytest
 
@@ -42,6 +43,23 @@ def test_changes_while_the_reader_is_cut_off(start_cluster, work_directory):
     cluster = start_cluster(is_partitionable=True)
     check_changes(cluster.mount(), mount_reader(cluster), work_directory,
                   [lambda: cluster.isolate_node("reader")] * CHANGE_COUNT)
+
+
+def test_repeated_opens_keep_files_that_are_removed_during_a_pause(cluster):
+    writer, reader = cluster.mount(), mount_reader(cluster)
+    names = [str(index) for index in range(100)]  # More than the mount keeps closed handles for.
+    for name in names:
+        (writer.path / name).write_text("old")
+    time.sleep(1.1)  # Inodes get no lease in the second after a change.
+    for name in names * 2:
+        assert (reader.path / name).read_text() == "old"
+    with contextlib.ExitStack() as stack:
+        files = [stack.enter_context(open(reader.path / name, "rb", 0)) for name in names[-10:]]
+        with pause_process(reader.process.pid):
+            for name in names[-10:]:
+                tree_history.write_content(writer.path / name, b"new")
+                (writer.path / name).unlink()
+        assert [file.read() for file in files] == [b"new"] * len(files)
 
 
 @pytest.mark.parametrize("may_precede, may_follow, result, is_valid", [

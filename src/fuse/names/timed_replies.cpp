@@ -37,12 +37,14 @@ Duration read_processor_time(pid_t thread_id) {
   return Duration(time_ns);
 }
 
-// The reply has woken the thread, and it does not sleep interruptibly before it has applied it.
-bool has_left_request(pid_t thread_id) {
+// The reply has woken the thread. Until it has applied the reply, it sleeps only for an allocation,
+// and uninterruptibly. It may do so afterwards for the lock of a directory, whose holder is waiting
+// for this revocation.
+bool has_left_request(pid_t thread_id, bool may_be_allocating) {
   const ThreadStatus status = ThreadStatus::read_thread(thread_id);
   if (status.is_empty()) return kill(thread_id, 0) != 0 && errno == ESRCH;
   const std::string_view state = status.get_text("State");
-  return !state.starts_with('R') && !state.starts_with('D');
+  return !state.starts_with('R') && !(may_be_allocating && state.starts_with('D'));
 }
 
 }  // namespace
@@ -65,10 +67,13 @@ TimedReplies::Permit::~Permit() {
   const auto position = replies_.replies_.find(thread_id_);
   if (position != replies_.replies_.end() && position->second.number == number_) {
     position->second.send_time = Clock::now();
+    position->second.may_allocate = may_allocate_;
   }
 }
 
-int TimedReplies::Permit::reply_entry(fuse_req_t request, const fuse_entry_param& entry) const {
+int TimedReplies::Permit::reply_entry(fuse_req_t request, const fuse_entry_param& entry,
+                                      bool may_allocate) {
+  may_allocate_ = may_allocate;
   const auto timeout_ns = static_cast<uint32_t>(replies_.timeout_.count());
   fuse_entry_out body{.nodeid = entry.ino,
                       .entry_valid_nsec = timeout_ns,
@@ -140,8 +145,10 @@ bool TimedReplies::is_applied(AwaitedReply& awaited) {
       replies_.erase(position);
       return true;
     }
+    const bool may_be_allocating =
+        position->second.may_allocate && Clock::now() - *send_time < kLeaseMargin;
     lock.unlock();
-    if (!has_left_request(awaited.thread_id)) {
+    if (!has_left_request(awaited.thread_id, may_be_allocating)) {
       const Duration time = read_processor_time(awaited.thread_id);
       if (!awaited.processor_time) awaited.processor_time = time;
       if (time - *awaited.processor_time < kReplyProcessorTime) return false;

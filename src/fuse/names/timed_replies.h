@@ -34,7 +34,8 @@ class TimedReplies {
     ~Permit();
 
     // These two return as fuse_reply_buf(). An `entry` without a node is an absent name.
-    int reply_entry(fuse_req_t request, const fuse_entry_param& entry) const;
+    // With `may_allocate`, the kernel may wait for memory before it starts the name's timeout.
+    int reply_entry(fuse_req_t request, const fuse_entry_param& entry, bool may_allocate);
     int reply_attributes(fuse_req_t request, const fuse_entry_param& entry) const;
 
    private:
@@ -42,6 +43,7 @@ class TimedReplies {
     pid_t thread_id_;
     Duration deadline_;  // On CLOCK_BOOTTIME.
     uint64_t number_;
+    bool may_allocate_ = false;
   };
 
   TimedReplies();
@@ -72,6 +74,7 @@ class TimedReplies {
   struct Reply {
     uint64_t number = 0;
     std::optional<LocalTime> send_time;
+    bool may_allocate = false;
   };
   struct AwaitedReply {
     pid_t thread_id = 0;

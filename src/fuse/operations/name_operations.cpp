@@ -14,7 +14,7 @@ constexpr double kPrivateNameTimeoutSeconds = 1e9;
 
 Status reply_entry(const Request& request, fuse_ino_t parent, const char* name,
                    const pb::Attributes& attributes, double name_timeout_seconds = 0,
-                   bool is_for_page_read = false, const TimedReplies::Permit* permit = nullptr) {
+                   bool is_for_page_read = false, TimedReplies::Permit* permit = nullptr) {
   // The probe of a page read has a size that includes the bytes of that read.
   if (!is_for_page_read) {
     request.get_file_system().open_files.record_size_reply(attributes.file_id(), attributes.size());
@@ -24,9 +24,10 @@ Status reply_entry(const Request& request, fuse_ino_t parent, const char* name,
   NodeTable& nodes = request.get_file_system().nodes;
   fuse_entry_param entry = make_entry(attributes);
   entry.entry_timeout = name_timeout_seconds;
+  const bool may_allocate = permit != nullptr && !nodes.get_last_attributes(attributes.file_id());
   entry.ino = nodes.add_reference(request.get_thread_id(), {parent, name}, attributes);
   request.get_file_system().access_proofs.add_reference(attributes);
-  const int result = permit != nullptr ? permit->reply_entry(request.get_raw(), entry)
+  const int result = permit != nullptr ? permit->reply_entry(request.get_raw(), entry, may_allocate)
                                        : fuse_reply_entry(request.get_raw(), &entry);
   if (result != 0) nodes.remove_references(entry.ino, 1);
   return {};
@@ -103,7 +104,7 @@ Status reply_leased_name(const Request& request, fuse_ino_t parent, const char* 
   }
   if (!answer.permit)
     return make_error(ErrorCode::kNotFound, "no such file or directory: \"{}\"", name);
-  answer.permit->reply_entry(request.get_raw(), {});
+  answer.permit->reply_entry(request.get_raw(), {}, /*may_allocate=*/false);
   return {};
 }
 
