@@ -4,6 +4,8 @@ namespace leasefs::metadata {
 namespace {
 
 constexpr Duration kCacheCallbackRetryDelay = 10ms;
+// A running client repeats DEFEROPENS within this time.
+constexpr Duration kDeferralTimeout = 3s;
 constexpr SizeLimit kRevocationCountLimit{"cache_revocations", CacheLeases::kMaxRevocationCount, 2};
 
 }  // namespace
@@ -23,6 +25,7 @@ Result<pb::DeferOpens::Reply> CacheLeases::defer_opens(const Caller& caller,
   Holder& holder = get_holder(caller);
   if (request.number() > holder.deferral_number) {
     holder.deferral_number = request.number();
+    holder.deferral_time = term_.runtime.get_time();
     holder.defers_opens = request.is_enabled() && !holder.is_restricted;
   }
   const pb::RenewCache::Request& revocations = request.revocations();
@@ -69,20 +72,24 @@ void CacheLeases::add_revocation(ClientId client_id, const pb::CacheLease::Revoc
   ++holder->revocation_count;
 }
 
-// A client without a record has disconnected.
-bool CacheLeases::has_valid_lease(ClientId client_id) const {
+// A client without a record has disconnected. A lack of space ends the retention of removed files,
+// so only the deferred opens of an unreachable client may depend on it.
+LocalTime CacheLeases::get_callback_deadline(ClientId client_id,
+                                             const pb::CacheLease::Revocation& revocation) const {
   const Holder* holder = find_value(holders_, client_id);
-  return holder != nullptr && term_.runtime.get_time() < holder->expiry &&
-         term_.state.find_client(client_id) != nullptr;
+  if (holder == nullptr || term_.state.find_client(client_id) == nullptr) return LocalTime::min();
+  const LocalTime now = term_.runtime.get_time();
+  const bool may_have_opens = holder->defers_opens && !revocation.is_only_listing() &&
+                              now < holder->deferral_time + kDeferralTimeout;
+  return may_have_opens ? now + kDuration : holder->expiry;
 }
 
-Task<Status> CacheLeases::deliver_revocations(ClientId client_id) {
-  if (!has_valid_lease(client_id)) co_return Status();
-  const LocalTime expiry = holders_.at(client_id).expiry;
+Task<Status> CacheLeases::deliver_revocations(ClientId client_id, LocalTime deadline) {
+  if (!holders_.contains(client_id)) co_return Status();
   pb::RevokeCache::Request request;
   encode_holder(client_id, holders_.at(client_id), *request.mutable_lease());
-  while (has_valid_lease(client_id)) {
-    const Duration remaining = expiry - term_.runtime.get_time();
+  while (term_.state.find_client(client_id) != nullptr) {
+    const Duration remaining = deadline - term_.runtime.get_time();
     if (remaining <= 0s) break;
     const rpc::ChannelPointer channel = sessions_.find_channel(client_id);
     if (channel && co_await channel->call<pb::RevokeCache>(request, remaining)) {

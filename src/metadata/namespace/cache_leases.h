@@ -29,10 +29,12 @@ class CacheLeases {
   void grant_lease(const Caller& caller, pb::CacheLease& lease);
   // Every later lease of the client includes `revocation`.
   void add_revocation(ClientId client_id, const pb::CacheLease::Revocation& revocation);
-  // False if the client cannot rely on its cache without a new lease.
-  [[nodiscard]] bool has_valid_lease(ClientId client_id) const;
-  // Returns once the client has applied its revocations, or its current lease has expired.
-  Task<Status> deliver_revocations(ClientId client_id);
+  // Returns until when a revocation must wait for the client. That time has passed if the client
+  // can neither use its cache without a new lease, nor is running with deferred opens.
+  [[nodiscard]] LocalTime get_callback_deadline(ClientId client_id,
+                                                const pb::CacheLease::Revocation& revocation) const;
+  // Returns once the client has applied its revocations, or at `deadline`.
+  Task<Status> deliver_revocations(ClientId client_id, LocalTime deadline);
   // Returns once no client relies on anything that has been leased so far.
   Task<> end_all_leases();
   void remove_ended_clients();
@@ -43,6 +45,7 @@ class CacheLeases {
     bool is_restricted = false;
     bool defers_opens = false;
     uint64_t deferral_number = 0;  // Of the latest DEFEROPENS.
+    LocalTime deferral_time;       // Likewise.
     LocalTime expiry = LocalTime::min();
     uint64_t revocation_count = 0;
     std::vector<pb::CacheLease::Revocation> revocations;  // The last ones, not acknowledged.

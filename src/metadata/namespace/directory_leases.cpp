@@ -206,7 +206,7 @@ void DirectoryLeases::revoke_for_record(const stored::Record& record) {
   }
 }
 
-// It does not suspend unless a holder has a valid cache lease.
+// It does not suspend unless a holder needs a callback.
 Task<> DirectoryLeases::run_revocation(FileId directory_id, Scope scope) {
   const auto get_holders = [&]() -> Holders& {
     Directory& directory = directories_.at(directory_id);
@@ -219,8 +219,9 @@ Task<> DirectoryLeases::run_revocation(FileId directory_id, Scope scope) {
   std::vector<Task<Status>> deliveries;
   for (const ClientId client_id : get_holders().client_ids) {
     cache_leases_.add_revocation(client_id, revocation);
-    if (scope != Scope::kUnusedDirectory && cache_leases_.has_valid_lease(client_id)) {
-      deliveries.push_back(cache_leases_.deliver_revocations(client_id));
+    const LocalTime deadline = cache_leases_.get_callback_deadline(client_id, revocation);
+    if (scope != Scope::kUnusedDirectory && term_.runtime.get_time() < deadline) {
+      deliveries.push_back(cache_leases_.deliver_revocations(client_id, deadline));
     }
   }
   if (scope == Scope::kUnusedDirectory) {

@@ -219,7 +219,8 @@ MUTATIONS = {
     # A holder without a valid cache lease never learns of a revocation.
     "deferred_cache_revocation": Mutation(
         [Edit("src/metadata/namespace/cache_leases.cpp",
-              "if (holder == nullptr) return;", "if (!has_valid_lease(client_id)) return;")]
+              "if (holder == nullptr) return;",
+              "if (holder == nullptr || holder->expiry < term_.runtime.get_time()) return;")]
     ),
     # A file that is removed during grace is deleted before its readers have reclaimed it.
     "unlinked_file_retention": Mutation(

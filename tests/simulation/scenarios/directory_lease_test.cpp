@@ -346,6 +346,14 @@ TEST_F(DirectoryLeaseScenario, DeferredOpenOutlivesTheRemovalOfItsFile) {
   EXPECT_EQ(read_text(*file), "data");
 }
 
+TEST_F(DirectoryLeaseScenario, DeferredOpenOfAnIdleClientGetsItsLayoutBeforeARemoval) {
+  const FilePointer file = open_deferred();
+  simulator.run_for(CacheLeases::kDuration + 100ms);
+  ASSERT_EQ(get_status().layout_count(), 0);
+  remove_file(kFilePath);
+  EXPECT_EQ(get_status().layout_count(), 1);
+}
+
 TEST_F(DirectoryLeaseScenario, DeferredOpenOfAnUnreachableClientKeepsItsFileUntilItsClose) {
   for (const bool has_failover : {false, true}) {
     write_file(kFilePath, "data");
