@@ -31,6 +31,7 @@ void add_top_command(CLI::App& app);
 void add_striping_commands(CLI::App& app);
 void add_operator_commands(CLI::App& app);
 void add_quota_commands(CLI::App& app);
+void add_qos_commands(CLI::App& app);
 void add_trash_commands(CLI::App& app);
 void add_lost_found_commands(CLI::App& app);
 void add_key_commands(CLI::App& app);

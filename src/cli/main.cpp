@@ -70,6 +70,7 @@ void add_subcommands(CLI::App& app) {
   leasefs::cli::add_striping_commands(app);
   leasefs::cli::add_operator_commands(app);
   leasefs::cli::add_quota_commands(app);
+  leasefs::cli::add_qos_commands(app);
   leasefs::cli::add_trash_commands(app);
   leasefs::cli::add_key_commands(app);
   leasefs::cli::add_bench_commands(app);

@@ -159,6 +159,9 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
       quota_grants_.process_reply(call.request, *reply);
     }
   }
+  if constexpr (std::is_same_v<M, pb::Connect>) {
+    if (reply) qos_.announce_rules({caller->channel});
+  }
   if (is_admitted) sessions_.finish_request(*caller, reply ? nullptr : &reply.error());
   if constexpr (requires { reply->mutable_attributes(); }) {
     if (reply && is_confined) confinement_.add_access_proof(*caller, *reply->mutable_attributes());
@@ -266,6 +269,9 @@ void ActiveService::add_handlers() {
   add_handler<pb::GetServers>(kAnyPeer, status_, &StatusService::get_servers);
   add_handler<pb::GetStatus>(kAnyPeer, status_, &StatusService::get_status);
   add_handler<pb::GetActivity>(kAnyPeer, activity_, &ActivityService::get_activity);
+  add_handler<pb::SetQos>(kOperator, qos_, &QosService::set_rule);
+  add_handler<pb::GetQos>(kAnyPeer, qos_, &QosService::get_rules);
+  add_handler<pb::ChargeBytes>({.is_result_durable = true}, qos_, &QosService::charge_bytes);
   add_handler<pb::DescribeLayout>(kAnyPeer, status_, &StatusService::describe_layout);
   add_handler<pb::Recall>(kOperator, operations_, &OperatorService::recall_layouts);
   add_handler<pb::Evict>(kOperator, operations_, &OperatorService::evict_client);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "metadata/activity/activity_service.h"
+#include "metadata/activity/qos_service.h"
 #include "metadata/command_attributes.h"
 #include "metadata/command_order.h"
 #include "metadata/inspection_attributes.h"
@@ -104,6 +105,7 @@ class ActiveService {
   RewriteChecker rewrites_{term_, servers_};
 
   ActivityService activity_{term_};
+  QosService qos_{term_, sessions_};
   LeaseService leases_{term_, sessions_, grace_, recalls_, encoder_, servers_};
   NamespaceService names_{term_, sessions_, servers_, directory_leases_, quota_grants_};
   PathService paths_{term_, sessions_, encoder_, directory_leases_};

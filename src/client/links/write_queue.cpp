@@ -55,6 +55,7 @@ struct WriteQueue::PendingWrite {
   uint64_t cost = 0;
   uint64_t max_cost = 0;  // 0 if no further part may join.
   uint64_t reservation_id = 0;
+  pb::JobShare share;  // That of its first part.
   bool is_urgent = false;
   TaskScope scope;
 };
@@ -73,7 +74,10 @@ Task<Result<uint64_t>> WriteQueue::write_part(WritePart part) {
   };
   if (part.is_urgent) expedite_write(*write);
   if (write->cost >= kLargeWriteCost || !part.is_bulk()) changed_.notify_all();
-  if (slot_index == 0) write->scope.spawn(run_write(*write));
+  if (slot_index == 0) {
+    write->share = *part.share;
+    write->scope.spawn(run_write(*write));
+  }
   co_return co_await write->slots[slot_index].outcome.get_future();
 }
 
@@ -158,6 +162,7 @@ Task<Status> WriteQueue::reserve_bytes(PendingWrite& write) {
   request.set_reservation_id(write.reservation_id);
   request.set_byte_count(write.cost);
   request.set_is_urgent(write.is_urgent);
+  *request.mutable_share() = write.share;
   co_return co_await transport_.send_reserve(std::move(request));
 }
 

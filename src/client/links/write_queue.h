@@ -17,6 +17,7 @@ struct WritePart {
   uint32_t stripe = 0;
   const pb::Batch* batch = nullptr;
   const BufferList* payload = nullptr;
+  const pb::JobShare* share = &pb::JobShare::default_instance();
   bool is_urgent = false;
   std::function<bool()> is_bulk;  // See pb::Write. It may change while the part waits.
   Duration ticket_lifetime{};

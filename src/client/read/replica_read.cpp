@@ -148,6 +148,7 @@ Task<Result<rpc::Response<pb::Read>>> read_from_server(Layout& layout, ReplicaPl
                                                        pb::Read::Request& request,
                                                        absl::FunctionRef<void()> on_failure) {
   request.set_shard_index(replica.shard_index);
+  *request.mutable_share() = layout.get_share();
   Backoff backoff = layout.create_backoff();
   for (size_t failure_count = 1;; ++failure_count) {
     if (!layout.permits(read.range, pb::IOMODE_READ)) {

@@ -33,6 +33,7 @@ class ActivityRecorder {
     ~Timer();
 
     void add_bytes(uint64_t byte_count) { byte_count_ += byte_count; }
+    [[nodiscard]] uint64_t get_byte_count() const { return byte_count_; }
 
    private:
     ActivityRecorder& recorder_;

@@ -23,6 +23,9 @@ class Layout : public LayoutState {
   // Call it before each retry under a create_backoff(). Logs a long wait for `subject`, and returns
   // false if the operation must fail with a timeout.
   bool may_keep_waiting(const Backoff& backoff, std::string_view subject, std::string_view cause);
+  // The job of the latest call, in whose share the data servers schedule the layout's transfers.
+  [[nodiscard]] const pb::JobShare& get_share() const { return share_; }
+  void set_share(pb::JobShare share) { share_ = std::move(share); }
   FaultReporter& get_fault_reporter() { return fault_reporter_; }
   ProgressReporter& get_progress_reporter() { return progress_reporter_; }
   // `predicate` returns true if no write waits for a new placement.
@@ -93,6 +96,7 @@ class Layout : public LayoutState {
   Task<> refresh_in_background();
 
   Duration operation_timeout_;
+  pb::JobShare share_;
   size_t outstanding_get_count_ = 0;
   bool is_write_get_outstanding_ = false;  // One whose result other writers await.
   Condition write_get_ended_{get_runtime()};

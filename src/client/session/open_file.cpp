@@ -108,13 +108,15 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
       co_return status;
     }
     for (const WritePiece& piece : pieces) timer.add_bytes(piece.bytes.size());
+    if (is_rate_limited()) co_await charge_bytes(timer);
     co_return status;
   }
 
   Task<std::shared_ptr<StagingBuffer>> authorize_buffer(const StagingRequest& request) override {
     const std::shared_ptr<Cursor> cursor = cursor_;
     const auto may_write = [this] { return !is_closed_ && !has_lost_locks(); };
-    if (!request_.write() || shared_->is_append() || !may_write()) co_return nullptr;
+    if (!request_.write() || shared_->is_append() || !may_write() || is_rate_limited())
+      co_return nullptr;
     ActivityRecorder& activity = session_.get_activity();
     cursor->stream.set_staged_call_observer(
         [&activity, label = label_](uint64_t call_count, uint64_t byte_count) {
@@ -153,6 +155,7 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
       return handle.write_with_stamps(cursor, pieces, range, stamps);
     }));
     for (const WritePiece& piece : pieces) timer.add_bytes(piece.bytes.size());
+    if (is_rate_limited()) co_await charge_bytes(timer);
     co_return Status();
   }
 
@@ -163,6 +166,7 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
         [&](Handle& handle, Cursor& cursor) { return handle.append(cursor, bytes, options); });
     if (offset && options.required_offset.value_or(*offset) == *offset)
       timer.add_bytes(bytes.size());
+    if (is_rate_limited()) co_await charge_bytes(timer);
     co_return offset;
   }
 
@@ -177,7 +181,9 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
     auto byte_count = co_await run_on_handle<Result<uint64_t>>(
         [&](Handle& handle, Cursor& cursor) { return handle.read(cursor, reads_, pieces, range); });
     timer.add_bytes(byte_count.value_or(0));
-    if (byte_count && !is_closed_ && !has_lost_locks() && !reporter.has_pending_reports()) {
+    if (is_rate_limited()) {
+      co_await charge_bytes(timer);
+    } else if (byte_count && !is_closed_ && !has_lost_locks() && !reporter.has_pending_reports()) {
       cursor_->handle->authorize_stream(reads_);
     }
     co_return byte_count;
@@ -432,6 +438,11 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
     session_.get_activity().record_calls(label_, pb::CALL_READ, call_count, byte_count, 0s);
   }
 
+  // Its calls then use neither staging buffers nor the read stream, which cannot wait.
+  [[nodiscard]] bool is_rate_limited() const { return session_.get_qos().is_limited(label_); }
+  Task<> charge_bytes(const ActivityRecorder::Timer& call) {
+    return session_.get_qos().charge_bytes(label_, call.get_byte_count());
+  }
   ActivityRecorder::Timer start_timer(pb::CallKind kind) {
     return {session_.get_activity(), label_, kind};
   }
@@ -519,6 +530,7 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
       CO_RETURN_IF_ERROR(check_open());
       CO_RETURN_IF_ERROR(check_locks());
       const std::shared_ptr<Cursor> cursor = cursor_;
+      cursor->handle->get_layout().set_share(session_.get_qos().get_share(label_));
       Outcome outcome = co_await start_operation(operation, *cursor);
       if (outcome || cursor->handle->get_layout().get_status()) co_return outcome;
       if (!Layout::is_revocation(outcome.error())) {

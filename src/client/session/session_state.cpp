@@ -28,6 +28,7 @@ SessionState::SessionState(Runtime& runtime, rpc::Network& network,
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_space_recall);
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_margin);
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_trim);
+  dispatcher_->add_handler(rpc::Role::kServer, &qos_, &QosPolicy::apply_rules);
   lease_ = create_lease();
 }
 

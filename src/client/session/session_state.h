@@ -9,6 +9,7 @@
 #include "client/session/joinable_handles.h"
 #include "client/session/lost_write_recorder.h"
 #include "client/session/name_leases.h"
+#include "client/session/qos_policy.h"
 #include "client/session/request_sharer.h"
 #include "client/session/unlock_retrier.h"
 
@@ -35,6 +36,7 @@ class SessionState {
   Runtime& get_runtime() { return runtime_; }
   DataServerPool& get_pool() { return *pool_; }
   ActivityRecorder& get_activity() { return activity_; }
+  QosPolicy& get_qos() { return qos_; }
   HeldLocks& get_locks() { return locks_; }
   UnlockRetrier& get_unlock_retrier() { return unlock_retrier_; }
   IdleHandles& get_idle_handles() { return idle_handles_; }
@@ -180,6 +182,9 @@ class SessionState {
   std::shared_ptr<DataServerPool> pool_;
   SessionOptions options_;
   ActivityRecorder activity_{runtime_, {options_.credentials.user_id(), options_.job}};
+  QosPolicy qos_{runtime_, [this](const pb::ChargeBytes::Request& request) {
+                   return send_request<pb::ChargeBytes>(request, nullptr);
+                 }};
   MemoryBudgets budgets_;
   HeldLocks locks_;
   uint64_t close_count_ = 0;  // See FileView.

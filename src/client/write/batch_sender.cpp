@@ -238,6 +238,7 @@ Task<Result<uint64_t>> BatchSender::transmit_batch(BatchReplication& replication
   co_return co_await link.write_part({.stripe = replication.stripe,
                                       .batch = &fragment.descriptor,
                                       .payload = &fragment.payload,
+                                      .share = &layout_.get_share(),
                                       .is_urgent = is_urgent_,
                                       .is_bulk = is_bulk,
                                       .ticket_lifetime = layout_.get_lease()->get_duration(),

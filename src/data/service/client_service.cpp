@@ -161,8 +161,9 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
     co_return make_error(ErrorCode::kNotReady, "stripe {} is at version {}; min_version is {}",
                          request.stripe(), store->get_version(), request.min_version());
   }
-  CO_ASSIGN_OR_RETURN(ReadBudget::Permit permit,
-                      co_await read_budget_.acquire_permit(call.channel, byte_count));
+  CO_ASSIGN_OR_RETURN(
+      ReadBudget::Permit permit,
+      co_await read_budget_.acquire_permit(call.channel, byte_count, request.share().id()));
   ReplicaStore::View view = co_await store->get_view();
   CO_RETURN_IF_ERROR(check_record_fences(ticket, *store));
   pb::Read::Reply reply;
@@ -203,6 +204,7 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
     pb::Reserve::Request reservation;
     reservation.set_reservation_id(server_.runtime.generate_random() | 1);
     reservation.set_byte_count(payload_size);
+    *reservation.mutable_share() = request.share();
     CO_RETURN_IF_ERROR(co_await reply_scheduler_.reserve_bytes(reservation, call.channel));
     reply.set_transfer_id(reservation.reservation_id());
   }

@@ -22,6 +22,17 @@ struct ReadBudget::ChannelShare {
   Semaphore bytes;
 };
 
+// Exists while the job has a READ.
+struct ReadBudget::JobShare {
+  JobShare(ReadBudget& owner, uint64_t id)
+      : budget(owner), job_id(id), bytes(owner.runtime_, kJobBytes) {}
+  ~JobShare() { budget.job_shares_.erase(job_id); }
+
+  ReadBudget& budget;
+  uint64_t job_id;
+  Semaphore bytes;
+};
+
 // A network thread may release a payload after the budget is destroyed.
 struct ReadBudget::ReleaseTarget : std::enable_shared_from_this<ReleaseTarget> {
   explicit ReleaseTarget(ReadBudget& owner) : budget(&owner) {}
@@ -57,13 +68,18 @@ ReadBudget::~ReadBudget() {
 }
 
 Task<Result<ReadBudget::Permit>> ReadBudget::acquire_permit(rpc::ChannelPointer channel,
-                                                            uint64_t byte_count) {
-  Permit permit{.share = shares_[channel.get()].lock()};
+                                                            uint64_t byte_count, uint64_t job_id) {
+  Permit permit{.share = shares_[channel.get()].lock(), .job_share = job_shares_[job_id].lock()};
   if (!permit.share) {
     permit.share = std::make_shared<ChannelShare>(*this, channel);
     shares_[channel.get()] = permit.share;
   }
+  if (!permit.job_share) {
+    permit.job_share = std::make_shared<JobShare>(*this, job_id);
+    job_shares_[job_id] = permit.job_share;
+  }
   permit.channel_permit = co_await permit.share->bytes.acquire(byte_count);
+  if (channel->is_open()) permit.job_permit = co_await permit.job_share->bytes.acquire(byte_count);
   if (channel->is_open()) permit.total_permit = co_await total_.acquire(byte_count);
   if (!channel->is_open()) co_return make_error(ErrorCode::kDisconnected, "connection closed");
   co_return permit;
@@ -86,7 +102,9 @@ Task<> ReadBudget::close_stalled_channels() {
     co_await sleep_for(runtime_, kReadStallCheckInterval);
     for (const auto& [reply_id, reply] : unsent_replies_) {
       const Duration age = runtime_.get_time() - reply.start_time;
-      if (age < kSendTimeout || total_.get_waiter_count() == 0) break;
+      if (age < kSendTimeout) break;
+      if (total_.get_waiter_count() + reply.permit.job_share->bytes.get_waiter_count() == 0)
+        continue;
       rpc::Channel& channel = *reply.permit.share->channel;
       if (!channel.is_open()) continue;
       spdlog::warn("closing the connection with {}: a READ reply is unsent after {:.0f} s",

@@ -11,17 +11,22 @@ namespace leasefs::data {
 
 class ReadBudget {
   struct ChannelShare;
+  struct JobShare;
 
  public:
-  static constexpr uint64_t kTotalBytes = 256 * kMiB;
+  static constexpr uint64_t kTotalBytes = 320 * kMiB;
   // So that a peer that does not receive its replies delays only itself.
   static constexpr uint64_t kChannelBytes = 32 * kMiB;
-  // While READs wait for kTotalBytes, a channel with an older unsent reply is closed.
+  // So that the READs of another job do not wait behind all those of a restart.
+  static constexpr uint64_t kJobBytes = 256 * kMiB;
+  // While READs wait for kTotalBytes or kJobBytes, a channel with an older unsent reply is closed.
   static constexpr Duration kSendTimeout = 10s;
 
   struct Permit {
     std::shared_ptr<ChannelShare> share;
+    std::shared_ptr<JobShare> job_share;
     Semaphore::Permit channel_permit;
+    Semaphore::Permit job_permit;
     Semaphore::Permit total_permit;
   };
 
@@ -30,7 +35,8 @@ class ReadBudget {
   ~ReadBudget();
 
   // Fails with kDisconnected if `channel` has closed in the meantime.
-  Task<Result<Permit>> acquire_permit(rpc::ChannelPointer channel, uint64_t byte_count);
+  Task<Result<Permit>> acquire_permit(rpc::ChannelPointer channel, uint64_t byte_count,
+                                      uint64_t job_id);
   // Holds `permit` until the last reference to `payload` is released, on any thread.
   void attach_permit(Permit permit, BufferList& payload);
 
@@ -46,6 +52,7 @@ class ReadBudget {
   Runtime& runtime_;
   Semaphore total_;
   absl::flat_hash_map<const rpc::Channel*, std::weak_ptr<ChannelShare>> shares_;
+  absl::flat_hash_map<uint64_t, std::weak_ptr<JobShare>> job_shares_;
   std::map<uint64_t, UnsentReply> unsent_replies_;  // By id, so the oldest is first.
   uint64_t next_reply_id_ = 0;
   std::shared_ptr<ReleaseTarget> release_target_;

@@ -45,13 +45,12 @@ Future<Status> TransferScheduler::reserve_bytes(const pb::Reserve::Request& requ
     return promise.get_future();
   }
   if (reservations_.size() == 1) busy_start_time_ = runtime_.get_time();
-  // Self-clocked fair queueing: a small request overtakes large ones, but cannot starve them.
-  const uint64_t virtual_duration = draw_virtual_duration(runtime_, request);
   position->second.queue_position =
-      queue_.emplace(request.is_urgent() ? 0 : virtual_time_ + virtual_duration, id);
+      queue_.add_transfer(id, request.share(), draw_virtual_duration(runtime_, request));
+  if (request.is_urgent()) queue_.expedite_transfer(position->second.queue_position);
   waiting_bytes_ += request.byte_count();
   issue_grants();
-  if (!queue_.empty() && scope_.get_task_count() == 0) {
+  if (!queue_.is_empty() && scope_.get_task_count() == 0) {
     scope_.spawn(refuse_reservations_when_stalled());
   }
   return promise.get_future();
@@ -60,8 +59,7 @@ Future<Status> TransferScheduler::reserve_bytes(const pb::Reserve::Request& requ
 void TransferScheduler::expedite_reservation(uint64_t id) {
   const auto position = reservations_.find(id);
   if (position == reservations_.end() || position->second.state != State::kWaiting) return;
-  queue_.erase(position->second.queue_position);
-  position->second.queue_position = queue_.emplace(0, id);
+  queue_.expedite_transfer(position->second.queue_position);
 }
 
 void TransferScheduler::release_reservation(uint64_t id) {
@@ -79,6 +77,9 @@ void TransferScheduler::record_arrival(uint64_t id, LocalTime first_byte_time,
   const Duration first_byte_delay =
       std::max<Duration>(first_byte_time - reservation.grant_time, 0s);
   byte_count = std::max(byte_count, reservation.requested_bytes);
+  if (const FairQueue::Position& granted = reservation.queue_position; !granted.is_urgent) {
+    queue_.charge_job(granted.job_id, byte_count - reservation.requested_bytes);
+  }
   if (reservation.requested_bytes < kLargeWriteCost) {
     mean_growth_bytes_ = ((kGrowthSmoothingFactor - 1) * mean_growth_bytes_ + byte_count -
                           reservation.requested_bytes) /
@@ -135,8 +136,8 @@ bool TransferScheduler::is_backlog_limit_reached() const {
 
 void TransferScheduler::issue_grants() {
   const LocalTime now = runtime_.get_time();
-  while (!queue_.empty()) {
-    const uint64_t id = queue_.begin()->second;
+  while (!queue_.is_empty()) {
+    const uint64_t id = queue_.get_next_transfer_id();
     Reservation& reservation = reservations_.at(id);
     if (const rpc::ChannelPointer channel = reservation.channel.lock();
         !channel || !channel->is_open()) {
@@ -156,8 +157,7 @@ void TransferScheduler::issue_grants() {
 }
 
 void TransferScheduler::grant_reservation(uint64_t id, Reservation& reservation) {
-  virtual_time_ = std::max(virtual_time_, reservation.queue_position->first);
-  queue_.erase(reservation.queue_position);
+  queue_.grant_transfer(reservation.queue_position, reservation.requested_bytes);
   waiting_bytes_ -= reservation.byte_count;
   if (reservation.requested_bytes < kLargeWriteCost) reservation.byte_count += mean_growth_bytes_;
   granted_bytes_ += reservation.byte_count;
@@ -185,7 +185,7 @@ void TransferScheduler::remove_reservation(uint64_t id, Status outcome) {
   const Reservation& reservation = node.mapped();
   switch (reservation.state) {
     case State::kWaiting:
-      queue_.erase(reservation.queue_position);
+      queue_.remove_transfer(reservation.queue_position);
       waiting_bytes_ -= reservation.byte_count;
       return reservation.promise.set_value(std::move(outcome));
     case State::kGranted:
@@ -199,11 +199,11 @@ void TransferScheduler::remove_reservation(uint64_t id, Status outcome) {
 }
 
 Task<> TransferScheduler::refuse_reservations_when_stalled() {
-  while (!queue_.empty()) {
+  while (!queue_.is_empty()) {
     const LocalTime start_time = runtime_.get_time();
     co_await sleep_for(runtime_, kTransferStallTimeout);
-    while (progress_time_ < start_time && !queue_.empty()) {
-      remove_reservation(queue_.begin()->second,
+    while (progress_time_ < start_time && !queue_.is_empty()) {
+      remove_reservation(queue_.get_next_transfer_id(),
                          make_error(ErrorCode::kNotReady, "no write has become durable for {} s",
                                     convert_to_seconds(kTransferStallTimeout)));
     }

@@ -6,6 +6,7 @@
 
 #include "common/async.h"
 #include "common/decaying_sum.h"
+#include "data/service/fair_queue.h"
 #include "data/service/transfer_window.h"
 #include "data/service/write_load.h"
 #include "protocol/data.pb.h"
@@ -58,7 +59,6 @@ class TransferScheduler {
 
  private:
   enum class State { kWaiting, kGranted, kOverdue };
-  using Queue = std::multimap<uint64_t, uint64_t>;  // Reservation ids by virtual finish time.
 
   struct Reservation {
     Promise<Status> promise;
@@ -66,7 +66,7 @@ class TransferScheduler {
     uint64_t requested_bytes = 0;
     uint64_t byte_count = 0;  // From the grant on, it includes the expected growth.
     State state = State::kWaiting;
-    Queue::iterator queue_position;  // While waiting.
+    FairQueue::Position queue_position;
     LocalTime grant_time;
     Timer timer;
   };
@@ -84,8 +84,7 @@ class TransferScheduler {
   Path path_;
   TransferWindow window_;
   std::map<uint64_t, Reservation> reservations_;
-  Queue queue_;
-  uint64_t virtual_time_ = 0;  // In bytes: the finish time of the latest grant.
+  FairQueue queue_;
   uint64_t waiting_bytes_ = 0;
   uint64_t granted_bytes_ = 0;
   uint64_t overdue_bytes_ = 0;

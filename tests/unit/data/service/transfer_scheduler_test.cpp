@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "simulation/network.h"
 
 namespace leasefs::data {
@@ -26,20 +28,21 @@ class IdleConnection final : public rpc::Connection {
 
 class TransferSchedulerTest : public testing::TestWithParam<Path> {
  protected:
-  Future<Status> reserve_bytes(uint64_t id, uint32_t byte_count) {
+  Future<Status> reserve_bytes(uint64_t id, uint32_t byte_count, const pb::JobShare& share = {}) {
     pb::Reserve::Request request;
     request.set_reservation_id(id);
     request.set_byte_count(byte_count);
+    *request.mutable_share() = share;
     return scheduler.reserve_bytes(request, channel);
   }
 
   // Sends one batch after another, each `client_delay` after its grant.
-  Task<> run_client(size_t index, Duration client_delay) {
+  Task<> run_client(size_t index, Duration client_delay, pb::JobShare share) {
     const Duration transmission_time = std::chrono::duration_cast<Duration>(
         std::chrono::duration<double>(path.batch_size / path.bytes_per_second));
     while (true) {
       const uint64_t id = next_id++;
-      LEASEFS_CHECK((co_await reserve_bytes(id, path.batch_size)).has_value());
+      LEASEFS_CHECK((co_await reserve_bytes(id, path.batch_size, share)).has_value());
       co_await sleep_for(node, path.round_trip_time + client_delay);
       const LocalTime first_byte_time = std::max(node.get_time(), link_free_time);
       max_queue_delay = std::max(max_queue_delay, first_byte_time - node.get_time());
@@ -54,10 +57,10 @@ class TransferSchedulerTest : public testing::TestWithParam<Path> {
     }
   }
 
-  void start_clients(size_t count, Duration client_delay = 0s) {
+  void start_clients(size_t count, Duration client_delay = 0s, const pb::JobShare& share = {}) {
     for (; count > 0; --count) {
       batch_counts.push_back(0);
-      scope.spawn(run_client(batch_counts.size() - 1, client_delay));
+      scope.spawn(run_client(batch_counts.size() - 1, client_delay, share));
     }
   }
 
@@ -67,6 +70,20 @@ class TransferSchedulerTest : public testing::TestWithParam<Path> {
     busy_time = max_queue_delay = 0s;
     simulator.run_for(5s);
     return convert_to_seconds(busy_time) / 5;
+  }
+
+  void start_job(size_t client_count, uint32_t weight) {
+    pb::JobShare share;
+    share.set_id(batch_counts.size() + 1);
+    share.set_weight(weight);
+    start_clients(client_count, 0s, share);
+  }
+  // Returns the part of the next batches that the first `client_count` clients send.
+  double measure_batch_share(ptrdiff_t client_count) {
+    std::ranges::fill(batch_counts, 0);
+    simulator.run_for(5s);
+    return std::reduce(batch_counts.begin(), batch_counts.begin() + client_count, 0.0) /
+           std::reduce(batch_counts.begin(), batch_counts.end(), 0.0);
   }
 
   simulation::Simulator simulator{1};
@@ -115,6 +132,23 @@ TEST_F(TransferSchedulerTest, ClientsThatStartLaterGetEqualShares) {
   simulator.run_for(20s);
   const auto [lowest_count, highest_count] = std::ranges::minmax(batch_counts);
   EXPECT_GT(2 * lowest_count, highest_count);
+}
+
+TEST_F(TransferSchedulerTest, JobsShareTheLinkByWeightWhateverTheirClientCounts) {
+  start_job(20, 1);
+  simulator.run_for(5s);  // A job that starts later has no credit for this time.
+  start_job(2000, 1);
+  EXPECT_NEAR(measure_batch_share(20), 0.5, 0.03);
+  start_job(50, 3);
+  EXPECT_NEAR(measure_batch_share(20), 0.2, 0.03);
+  EXPECT_GT(measure_link_share(), 0.98);
+}
+
+TEST_F(TransferSchedulerTest, ThousandsOfJobsGetEqualShares) {
+  path.batch_size = 47'008;
+  for (int index = 0; index < 2000; ++index) start_job(1, 1);
+  simulator.run_for(2s);
+  EXPECT_NEAR(measure_batch_share(1000), 0.5, 0.05);
 }
 
 TEST_F(TransferSchedulerTest, MajorityOfBusyClientsDoesNotShrinkTheWindow) {
