@@ -111,6 +111,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | --- | --- | --- |
 | [flow-control](flow-control.md) | The data server schedules all writes, within a window that follows the delay; PINGs are limited per cluster | 4,000 mounts on 200 separate servers: segmented 16 s, strided 23 to 26 s; one strided run lost leases |
 | [metadata-packet-rate](metadata-packet-rate.md) | Fewer probes and updates; the ranks of a job open and commit in turn | The links no longer wait for the last rank's opens |
+| [job-shares](job-shares.md) | Data servers queue by job, then by transfer; clients charge rate limits to a clock on the metadata server | A checkpoint beside a job ten times its size takes 2.1 to 2.7 times as long as alone, from 10 |
 | [send-window](send-window.md) | CUBIC in place of BBR, and a window per client | A stall of 5.5 s, from 9 to 35 |
 | [write-reservations](write-reservations.md) | A client asks before a large write | 400 GiB finish in 50 s, where they had collapsed |
 | [receive-window](receive-window.md) | Reverted | It cost 4 to 14% of the stall on separate machines |

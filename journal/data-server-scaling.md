@@ -32,3 +32,25 @@ With 1 MiB, four cores store 5.0 to 5.4 GB/s, and the server's own threads take 
 
 Eight cores are no faster than four with 4 kB: the lock is full at about 4 us per part. Before the last change, a quarter of its time was cache misses in the tree of uncommitted batches, and the rest is flat.
 One runtime per disk would remove the limit. It was not built: `DiskRouter`, the control loop, copies and reads all use the replicas of every disk synchronously.
+
+## With 16 batches per WRITE
+
+Batches of 48 kB are not bound by the lock. Three runs on an idle machine, with as many directories as cores:
+
+| Cores | GB/s | Busy cores: the server's threads; with the kernel's copy into tmpfs |
+| --- | --- | --- |
+| 4 | 3.93, 3.98, 4.04 | 2.0; 3.8 to 3.9 |
+| 8 | 6.38, 6.39, 5.86 | 3.7; 6.9 to 7.1 |
+
+The cores are nearly full, and half of their time is a copy that a device does by DMA. In a profile the logic thread had 18% of the process's time, so one runtime per disk was again not built.
+
+In the same session, 4,000 library clients wrote 8 GiB to 200 servers on tmpfs, alternating with commit 8280f62. Every run was verified.
+
+| Stall, s | 8280f62 | Now |
+| --- | --- | --- |
+| Segmented, 4 GiB | 2.95, 1.54, 1.44 | 1.87, 1.84, 1.91 |
+| Segmented | 3.95, 2.34, 2.20 | 2.74, 2.54, 2.69 |
+| Strided | 4.54, 4.33, 4.22 | 4.98, 4.55, 4.86 |
+
+Both targets are missed: segments reach 0.87 times the old rate in place of 1.2, and strided records 55% of that in place of 80. The loss of about 0.35 s does not grow with the
+size, and the clients' processor time for segments is unchanged.

@@ -65,3 +65,19 @@ The requests cannot be avoided, but they can overlap with the transfer.
 
 The rule for congestion needed a quarter of the servers to be silent at once, whereas packet loss delays a few at random. Now the
 timeout is twice the third longest delay that other servers have survived in the last 8 s. A single late server extends nothing.
+
+## Third attempt: what a mount sends
+
+The samples of the 303 machines in [time-table](time-table.md) show 14,000 to 19,000 packets per second while nothing runs: three for each renewal, idle probe, heartbeat and
+server probe. The opens raise that to 60,000 to 100,000. A trace of the server's frames on one loaded machine gave these requests per mount, for four files:
+
+| Requests | Needed | Seen | Cause | Change |
+| --- | --- | --- | --- | --- |
+| OPENPATH | 4 | 4 | | |
+| STAT, STATPATH, OPEN | 0 | 4 to 8; 4.5 on the 303 machines | Read from the code: if a directory's GETATTR came more than 2 ms after its LOOKUP, the mount dropped the prefetched path and layout | No time limit inside a path, where the call cannot have ended |
+| PROBE of a client whose OPEN is paced | 0 | Up to 2 per second | A pending call shortened the interval | Only until one probe has been answered; a failover may then start 0.9 s later for such a client |
+| LAYOUTCOMMIT | 4 | 8 to 9 | `close` commits, and RELEASE closes the layout | None: a later close would make the rename flush every layout |
+| GETSPACE | 0 | 7 on the 303 machines, with a median above 30 ms | Small disks. Each reply waited for the journal, and a write call for the reply. | Answered at once under the leader lease |
+| SETSTAMPMARGIN, LEASESTAMPS | | 4 to 8 each | | Not changed here |
+
+Idle probes stay, although they are a third of the idle packets: a failover from a silent server waits for every writer to notice it.

@@ -146,3 +146,18 @@ Late groups alone gain 7 to 10% of the mean rate (4% in an earlier series), and 
 was committed first and then reverted, because the stall matters most and the target is missed either way: on this day the disk needed 20 ms for the 48 MiB of eight servers. With 4 MiB and other changes, single
 runs had a p99 of 25 and 30 ms. Returning the permit while a log preallocates was no better (1,198, 1,191
 against 1,221, 1,250).
+
+## Behind full links
+
+`tools/link_limited_stall.py --servers 8 --link-mib-s 48 --seconds 5 --clients 80 --readers 8` on a loaded machine, alternating, with stalls of 5.1 to 5.2 s:
+
+| `trust_clock` | Median, ms | p99, ms |
+| --- | --- | --- |
+| `true` | 17, 18 | 57, 65 |
+| `false` | 49, 49 | 137, 134 |
+
+A READ waits once in the queue in front of its server, which holds 15 ms or two grants of 1 MiB. The clock query of an untrusted server passes the peer's queue and then its own, so
+it triples the latency. No promise allows dropping it, and a shorter queue would leave the link idle between grants. The target of 50 ms is missed on links this slow.
+
+The reader's own probe of the metadata server followed its READ, which added that server's round trip. Both now run together: the view only has to be current at
+some time during the call. That was not measured, because the metadata server is idle in this setup.

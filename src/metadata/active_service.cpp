@@ -160,7 +160,10 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
     }
   }
   if constexpr (std::is_same_v<M, pb::Connect>) {
-    if (reply) qos_.announce_rules({caller->channel});
+    // A new lease starts without rules.
+    if (reply && (call.request.client_id() != 0 || !term_.state.settings.qos_rules().empty())) {
+      qos_.announce_rules({caller->channel});
+    }
   }
   if (is_admitted) sessions_.finish_request(*caller, reply ? nullptr : &reply.error());
   if constexpr (requires { reply->mutable_attributes(); }) {

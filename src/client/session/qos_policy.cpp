@@ -14,11 +14,15 @@ constexpr uint64_t kChargesPerSecond = 10;
 
 }  // namespace
 
-Task<Result<rpc::Response<pb::QosChanged>>> QosPolicy::apply_rules(rpc::Call<pb::QosChanged> call) {
-  rules_.Swap(call.request.mutable_rules());
+void QosPolicy::set_rules(google::protobuf::RepeatedPtrField<pb::QosRule> rules) {
+  rules_ = std::move(rules);
   accounts_.clear();
   ++change_count_;
   rules_changed_.notify_all();
+}
+
+Task<Result<rpc::Response<pb::QosChanged>>> QosPolicy::apply_rules(rpc::Call<pb::QosChanged> call) {
+  set_rules(std::move(*call.request.mutable_rules()));
   co_return pb::QosChanged::Reply();
 }
 

@@ -18,6 +18,7 @@ class QosPolicy {
   QosPolicy(Runtime& runtime, ChargeFunction send_charge)
       : runtime_(runtime), send_charge_(std::move(send_charge)) {}
 
+  void set_rules(google::protobuf::RepeatedPtrField<pb::QosRule> rules);
   Task<Result<rpc::Response<pb::QosChanged>>> apply_rules(rpc::Call<pb::QosChanged> call);
 
   [[nodiscard]] pb::JobShare get_share(const ActivityLabel& label) const;

@@ -37,6 +37,7 @@ SessionState::~SessionState() {
 }
 
 std::shared_ptr<Lease> SessionState::create_lease() {
+  qos_.set_rules({});
   return std::make_shared<Lease>(
       runtime_, network_, *pool_, options_, *dispatcher_,
       Lease::Callbacks{std::bind_front(&SessionState::apply_renewal, this),
