@@ -81,3 +81,6 @@ server probe. The opens raise that to 60,000 to 100,000. A trace of the server's
 | SETSTAMPMARGIN, LEASESTAMPS | | 4 to 8 each | | Not changed here |
 
 Idle probes stay, although they are a third of the idle packets: a failover from a silent server waits for every writer to notice it.
+
+On 303 other machines afterwards, the median GETSPACE took at most 0.1 ms in the server. A checkpoint sent 300 to 2,000 STATPATH in place of about 6,000, and at most 5,600 STAT,
+of which 4,000 may precede its start. The opens still took up to 15 s. Other changes were part of those runs.
