@@ -45,3 +45,27 @@ Behind 200 us, with 4 data servers and a Python environment of 15,631 entries. R
 | First `du` | 8,416 | 226 |
 | Repeated `import xarray, netCDF4` | 3,467 to 3,479 | 24 to 80 |
 | Repeated `make` with nothing to do, 1,500 files | 415 to 455 | 0 to 1 |
+
+Seconds with a trusted clock and [deferred opens](deferred-opens.md), old and new one after the other, at a load of 100 to 160 on 32 cores:
+
+| Program | Before | After | Local disk |
+| --- | --- | --- | --- |
+| First `find -mtime` | 13.1 | 2.2; 0.94 in another run | 0.08 to 0.16 |
+| `make` with nothing to do, three runs | 1.21, 1.11, 1.23 | 0.64, 0.30, 0.12 | 0.04 to 0.07 |
+| `tar x` of 462 entries; their deletion | 14.0; 2.9 | 13.5; 2.7 | |
+
+Without a trusted clock no call gets faster, because a probe replaces each request. Side by side, `make` took 1.59, 1.94 and 2.11 s before, and 1.69, 2.07 and 2.14 s after;
+`tar c` took 8.3 to 13.2 s and 8.5 to 10.7 s.
+
+## What failed
+
+A thread in uninterruptible sleep first counted as not having applied its reply. Four processes that made directories in a listed one then took 0.9 to 1.1 s: three waited for the directory's
+lock, whose holder waited for the revocation. Only the lookup of an inode that the kernel may have to allocate counts so now, and they take 0.04 to 0.11 s.
+
+## Do the checks fail?
+
+| Disabled rule | Result |
+| --- | --- |
+| A revocation waits for the kernel's timeouts | `test_changes_of_another_mount` fails |
+| An idle holder learns of revocations | 16 of 30 random seeds with trees fail |
+| A change waits for the callback's answer | None of 234 such seeds fails: the callback is still sent, and arrives first. The scenarios that hold it back were not run against this mutant. |
