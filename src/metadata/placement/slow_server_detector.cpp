@@ -148,7 +148,7 @@ std::vector<SlowServerDetector::Suspect> SlowServerDetector::update_accounts(
     }
     const bool is_awaited = is_lagging && lag.lag_bytes > 0;
     // A silent server is left to the account and to the reports.
-    const bool is_tail = is_awaited && is_cluster_idle && byte_count > 0;
+    const bool is_tail = is_awaited && is_cluster_idle && episode.gap_seconds < kMinSilenceSeconds;
     tail_seconds = is_tail ? tail_seconds + seconds : 0;
     if (episode.lost_seconds <= 0) episode = {};
     if (is_awaited && (episode.lost_seconds > 0 || tail_seconds >= kMinTailSeconds)) {

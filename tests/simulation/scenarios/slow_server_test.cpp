@@ -106,6 +106,36 @@ TEST_F(LongTailTest, ServerWithASteadyDeficitKeepsMostOfItsReplicas) {
   expect_replica_counts(0, 4, 6);
 }
 
+// With as many writers as a large job has for each server, no send window fills. So the other
+// servers finish, and the writers then wait for the backlog of one.
+class BacklogTailTest : public CheckpointFixture {
+ protected:
+  static constexpr size_t kServerCount = 20;
+
+  BacklogTailTest()
+      : CheckpointFixture({.server_count = kServerCount,
+                           .writer_count = 80,
+                           .disk_bytes_per_second = kGiB,
+                           .file_size = 240 * kMiB}) {}
+};
+
+TEST_F(BacklogTailTest, LaggingReplicasMoveOnceTheOtherServersAreIdle) {
+  SimulatedNetwork& network = cluster.get_network();
+  network.set_options({.queues_only_payloads = true});
+  for (const auto& server : cluster.get_data_machines())
+    network.set_link_rate(server->get_node(), kMiB);
+  // So many slow servers count as each other's noise. Their links need 41 s.
+  simulator.schedule_event(3s, [&] {
+    for (size_t index = 0; index < kServerCount; index += 4) {
+      network.set_link_rate(cluster.get_data_machines()[index]->get_node(), kMiB * 55 / 100);
+    }
+  });
+  const Duration stall = run_checkpoint();
+  fmt::print("stall {:.2f} s, epoch {}\n", convert_to_seconds(stall), get_epoch());
+  EXPECT_GT(get_epoch(), 1);
+  EXPECT_LT(stall, 41s);
+}
+
 // At half of 1 MiB/s, single disk operations would outlast the failure timeout.
 class HalfSpeedTailTest : public LongTailTest {
  protected:
