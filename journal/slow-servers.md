@@ -76,6 +76,9 @@ servers that had recovered stayed underused, and the others had up to 36.
 | A shard that commits do not need costs no copy, and retires if it lags | Its repair is postponed anyway. |
 | A single server that finishes nothing waits 5 s for the clients' reports | A client that cannot reach a rack blocks at one or two of its servers. One was judged 40 ms before the report of the rack, which cost a second epoch; in the simulator, at 2 of 25 fault times. |
 
+With five of 20 simulated links at 55%, which count as each other's noise, the first rule takes the stall from 39.5 to 37.4 s; a replica there needs 3 s. Its first version required a finished WRITE
+in every heartbeat, and so never applied to that case. The other rules were not measured by themselves. A verdict of the account that comes in the last seconds can still cost more than it gains.
+
 Not built: new writes that go elsewhere without a copy of the old bytes. A stripe would then have several replica sets, by time, which changes commits, reads, repair and the stored format.
 
 The four servers that counted as down in that run sent no heartbeat or finished no disk operation for over a second, and were back 0.2 to 1.3 s later. That verdict is unchanged.
@@ -90,6 +93,18 @@ It now leaves the window with its first mirror, or with enough shards to decode 
 | A window for each server | Not built: a write call cannot choose its server, so it would block all the same |
 | A window that grows with the time of one transfer | Not built: behind a slow uplink of the client, that time grows with the window |
 | Batches that await their last mirror do not count (chosen) | With 100 servers at 2 MiB/s and 10 mounts, side by side on a busy machine, one run each: 16.3 s in place of 20.4, and 18.7 in place of 22.6 with the loss of a rack |
+
+The commands of [outages-and-racks.md](outages-and-racks.md#results-on-an-idle-machine), with 200 servers and 20 mounts. Commit 67009221 and the new code ran side by side on 16 cores of a busy machine, and every byte was verified.
+
+| Fault | Old, s | New, s | Goal, s |
+| --- | --- | --- | --- |
+| None | 17.8, 17.5, 18.7 | 15.7, 14.3, 15.2 | 10 |
+| Rack loss | 19.2, 20.3, 19.9 | 17.1, 17.8, 17.0 | 15.8 |
+| Slow rack | 19.7, 20.4, 20.1 | 21.0, 19.2, 21.3 | 16.1 |
+
+All goals are missed, and the slow rack gains nothing: its busiest link now receives 1.7 to 1.9 shares in place of 1.5 to 1.6, probably because more has been written when the copies start. One new run without a fault logged two servers as down.
+Without a fault, the busiest server gets 1.17 to 1.22 shares, since each file has only 500 units for 800 stripes. The rest is probably the window: a batch takes 0.5 s on such a link, more than the window's 0.4 s, so 20 mounts
+have fewer than two batches for each server. At 50 MB/s a batch takes 20 ms.
 
 The simulated checkpoints have write buffers of 8 MiB, and gain nothing. One got worse: the disk at a sixth for 3 s takes 19.0 s in place of 17.4.
 

@@ -41,8 +41,11 @@ tools/link_limited_stall.py --servers 50 --link-mib-s 2 --seconds 12 --clients 4
 
 The simulated stalls with one epoch fell too, together with that rule: from 27.8 to 26.9 s with one link at 69%, and from 26.7 to 26.0 s with a server that pauses.
 
+On 303 machines, four strided checkpoints of 4,000 mounts had 5,000 to 11,000 LAYOUTGETs, and the median server received 668 to 722 MiB of 655. Before, on other machines, it was 90,000 and 913 MiB.
+
 ## Left
 
+- A data server now counts each part of a WRITE for the fences, and not each ticket. That cost was not measured.
 - A surviving mirror receives the batches in flight of its changed stripe again, although it has them.
 - Each epoch still makes every syncing replica of the file run another copy round, which transfers only what is missing.
 - A commit still waits for the copy of a stripe that it lists.
