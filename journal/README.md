@@ -75,6 +75,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [failure-stall](failure-stall.md) | Written files move after their last close | A drain adds nothing to a checkpoint |
 | [placement-rings](placement-rings.md) | Stripes computed from shared rings, four per server | A late hang adds 2.0 s in place of 6.1; a small file takes 0.8 kB, from 15 |
 | [erasure-coding-design](erasure-coding-design.md) | Each batch is split into k+m fragments; shards lie on shared groups; the first failure copies nothing | 1.25 bytes sent in place of 2 |
+| [migration](migration.md) | A client copies a file with its stamps into a hidden one, and one record exchanges their storage | Files change their redundancy, striping and compression while they are open |
 | [fragment-format](fragment-format.md) | Rows of 4 KiB cells, which each shard frees alone; a read takes the replies with equal maps | Behind links, 8+2 is 1.56 to 1.65 times as fast as two mirrors |
 | [fragment-cost](fragment-cost.md) | Shards have batches and READs of up to 4 MiB, and small fragments wait for the commit | Half the WRITEs of a short strided checkpoint on idle links |
 | [shard-rebuild](shard-rebuild.md) | The sources of a rebuild decode in turn | A late double failure ends at 7.8 to 8.6 s in place of 8.6 to 9.9 |

@@ -80,6 +80,12 @@ class BlockingSession {
                       bool no_replace = false);
   // Sets the location of `request` to `path`.
   Status set_attributes(const ClusterPath& path, pb::SetAttributes::Request request);
+  // Sets the location of `request` to `path`. Its callback runs on a thread of the Context.
+  Result<bool> migrate_file(const ClusterPath& path, client::MigrationRequest request) {
+    request.location = path.location;
+    return add_error_subject(path.text,
+                             context_.run_task(session_->migrate_file(std::move(request))));
+  }
   Result<std::string> get_extended_attribute(const ClusterPath& path, const std::string& name);
   Status set_extended_attribute(const ClusterPath& path, const std::string& name,
                                 const std::string& value);

@@ -168,7 +168,7 @@ class ReplicaComparison {
   void add_inspection(const InspectedReplica& replica) {
     auto& call = calls_.emplace_back();
     call.address = servers_[replica.server_id].address();
-    call.request.set_file_id(replica.layout->attributes().file_id());
+    call.request.set_file_id(get_storage_id(replica.layout->attributes()));
     call.request.set_stripe(replica.stripe);
     replicas_.push_back(replica);
   }
@@ -278,6 +278,7 @@ class ConsistencyChecker {
     has_visited_root_ |= attributes.file_id() == kRootId;
     if (!S_ISREG(attributes.mode()) || !existing_ids_.insert(attributes.file_id()).second)
       return {};
+    existing_ids_.insert(get_storage_id(attributes));
     if (!has_name) return add_to_batch(attributes.file_id(), path);
     ++report_.file_count;
     if (attributes.lost_transaction_count() > 0)

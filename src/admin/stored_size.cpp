@@ -36,7 +36,7 @@ Result<uint64_t> StoredSizeReader::read_stored_bytes(FileId file_id) {
       }
       auto& call = calls.emplace_back();
       call.address = addresses_.at(server_id);
-      call.request.set_file_id(file_id);
+      call.request.set_file_id(get_storage_id(layout->attributes()));
       call.request.set_stripe(stripe);
     }
     if (shard_indexes.empty()) {

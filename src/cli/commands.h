@@ -29,6 +29,7 @@ void add_inspection_commands(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_top_command(CLI::App& app);
 void add_striping_commands(CLI::App& app);
+void add_migrate_command(CLI::App& app);
 void add_operator_commands(CLI::App& app);
 void add_quota_commands(CLI::App& app);
 void add_qos_commands(CLI::App& app);

@@ -68,6 +68,7 @@ void add_subcommands(CLI::App& app) {
   leasefs::cli::add_inspection_commands(app);
   leasefs::cli::add_top_command(app);
   leasefs::cli::add_striping_commands(app);
+  leasefs::cli::add_migrate_command(app);
   leasefs::cli::add_operator_commands(app);
   leasefs::cli::add_quota_commands(app);
   leasefs::cli::add_qos_commands(app);

@@ -6,11 +6,10 @@
 
 #include <cerrno>
 #include <filesystem>
-#include <map>
 
 #include "admin/tree_walk.h"
 #include "cli/cluster_connection.h"
-#include "metadata/placement/placement_selection.h"
+#include "cli/striping_flags.h"
 #include "protocol/striping_options.h"
 #include "protocol/system_attributes.h"
 
@@ -21,7 +20,7 @@ namespace fs = std::filesystem;
 
 struct StripingCommandOptions {
   std::string path;
-  std::map<std::string, std::string> settings;  // By their keys in the attribute.
+  StripingFlags flags;
   bool is_recursive = false;
 };
 
@@ -140,31 +139,13 @@ Result<uint64_t> set_through_session(ClusterConnection& cluster,
 }
 
 Status set_striping(ClusterConnection& cluster, const StripingCommandOptions& options) {
-  std::string text;
-  for (const auto& [key, value] : options.settings) text += fmt::format("{}={} ", key, value);
-  if (text.empty()) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "set requires --stripe-unit, --stripe-count, --mirrors, --erasure-coding or --compression");
-  }
-  // A mount would report only EINVAL.
-  ASSIGN_OR_RETURN(const pb::StripingOptions striping, apply_striping_text({}, text));
-  RETURN_IF_ERROR(metadata::check_striping(striping));
+  ASSIGN_OR_RETURN(const std::string text, options.flags.format_settings("set"));
   ASSIGN_OR_RETURN(const bool is_mounted, is_on_mount(options.path));
   ASSIGN_OR_RETURN(
       const uint64_t directory_count,
       is_mounted ? set_through_mount(options, text) : set_through_session(cluster, options, text));
   cluster.print_json_result({{"path", options.path}, {"directory_count", directory_count}});
   return {};
-}
-
-void add_setting_option(ClientCommand<StripingCommandOptions>& set, const std::string& flag,
-                        const std::string& key, const std::string& description) {
-  const auto store_value = [&settings = set.options.settings, key](std::string value) {
-    std::erase(value, ' ');  // As in "4 MiB".
-    settings[key] = value;
-  };
-  set.command.add_option_function<std::string>(flag, store_value, description + ", or default");
 }
 
 }  // namespace
@@ -183,12 +164,7 @@ void add_striping_commands(CLI::App& app) {
       group, "set", "Change the given settings of a directory; existing files keep theirs",
       set_striping);
   set.command.add_option("PATH", set.options.path, "Directory that you own")->required();
-  add_setting_option(set, "--stripe-unit", "stripe_unit", "Bytes per stripe unit");
-  add_setting_option(set, "--stripe-count", "stripe_count", "Number of stripes");
-  add_setting_option(set, "--mirrors", "mirrors", "Replicas of each stripe");
-  add_setting_option(set, "--erasure-coding", "erasure_coding",
-                     "K+M data and parity shards, as in 8+2, in place of mirrors");
-  add_setting_option(set, "--compression", "compression", "auto, always, never");
+  set.options.flags.add_options(set.command);
   set.command.add_flag("-r,--recursive", set.options.is_recursive,
                        "Also change the existing subdirectories");
 }

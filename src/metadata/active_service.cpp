@@ -1,5 +1,6 @@
 #include "metadata/active_service.h"
 
+#include "metadata/servers/storage_ids.h"
 #include "protocol/open_request.h"
 
 namespace leasefs::metadata {
@@ -107,7 +108,10 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
     if constexpr (requires { space_.process_request(*caller, call.request); }) {
       space_.process_request(*caller, call.request);
     }
-    if constexpr (std::is_same_v<M, pb::Heartbeat>) auditor_.process_request(call.request);
+    if constexpr (std::is_same_v<M, pb::Heartbeat>) {
+      translate_storage_ids(term_.state, call.request);
+      auditor_.process_request(call.request);
+    }
     if constexpr (requires { call.request.activity(); }) {
       activity_.add_report(*caller, call.request.activity(), std::is_same_v<M, pb::Disconnect>);
     }
@@ -253,6 +257,7 @@ void ActiveService::add_handlers() {
                             &QuotaGrants::get_space);
   add_handler<pb::LeaseStamps>(kDurableRead, stamp_leases_, &StampLeases::lease_stamps);
   add_handler<pb::SyncRead>(kNewWork, sync_reads_, &SyncReadService::synchronize_read);
+  add_handler<pb::ContinueMigration>(kNewWork, migrations_, &MigrationService::continue_migration);
 
   add_handler<pb::SetQuota>(kOperator, quotas_, &QuotaService::set_quota);
   add_handler<pb::GetQuotas>(kAnyPeer, quotas_, &QuotaService::get_quotas);

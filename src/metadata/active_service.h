@@ -15,6 +15,7 @@
 #include "metadata/layout/placement_announcer.h"
 #include "metadata/layout/soft_layout_service.h"
 #include "metadata/layout/sync_read_service.h"
+#include "metadata/migration/migration_service.h"
 #include "metadata/namespace/attribute_service.h"
 #include "metadata/namespace/confinement.h"
 #include "metadata/namespace/incomplete_file_service.h"
@@ -120,6 +121,8 @@ class ActiveService {
   QuotaService quotas_{term_, space_, quota_grants_};
   TrashService trash_{term_, directory_leases_, quota_grants_};
   LostFoundService lost_found_{term_, directory_leases_};
+  MigrationService migrations_{term_,           sessions_,         servers_,
+                               conflict_queue_, directory_leases_, rewrites_};
   CommandAttributes command_attributes_{term_, attributes_, trash_};
   KeyService keys_{term_, sessions_, leases_, fences_, servers_, directory_leases_};
   SyncReadService sync_reads_{term_, sessions_, recalls_, encoder_};

@@ -281,7 +281,10 @@ Result<pb::DescribeLayout::Reply> StatusService::describe_layout(
     const Caller& caller, const pb::DescribeLayout::Request& request) {
   const State& state = term_.state;
   // fsck asks by id about each stored file that has no name.
-  const Inode* inode = state.find_inode(request.location().base_id());
+  const FileId* migrated_id =
+      find_value(state.file_ids_by_storage_id, request.location().base_id());
+  const Inode* inode =
+      state.find_inode(migrated_id != nullptr ? *migrated_id : request.location().base_id());
   if (inode == nullptr || !request.location().path().empty()) {
     ASSIGN_OR_RETURN(inode, resolve_inode(state, caller.credentials, request.location()));
   }

@@ -87,6 +87,11 @@ uint64_t Term::add_fence(stored::Record& record, pb::Fence scope) const {
   stored::Fence& fence = *record.add_mutations()->mutable_add_fence();
   fence.set_fence_id(allocate_id(record));
   fence.set_file_id(scope.file_id());
+  if (const File* file = state.find_file(scope.file_id())) {
+    fence.set_storage_id(file->foreign_storage_id);
+  } else if (state.file_ids_by_storage_id.contains(scope.file_id())) {
+    fence.set_storage_id(kRootId);  // Fences nothing: the id now names another file's storage.
+  }
   fence.set_epoch(scope.epoch());
   *fence.mutable_stripes() = scope.stripes();
   fence.set_client_id(scope.client_id());

@@ -14,4 +14,9 @@ std::string sign_ticket(const pb::Ticket& ticket, const TicketKey& key);
 // Checks only the MAC. Fails with kBadTicket.
 Result<pb::Ticket> verify_ticket(std::string_view bytes, const TicketKey& key);
 
+// The ticket's file_id is the id under which data servers store that file.
+inline uint64_t get_ticket_file_id(const pb::Ticket& ticket) {
+  return ticket.migrated_file_id() != 0 ? ticket.migrated_file_id() : ticket.file_id();
+}
+
 }  // namespace leasefs

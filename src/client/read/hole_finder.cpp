@@ -13,6 +13,7 @@ constexpr size_t kMaxRunningRequestCount = 256;
 // Adds the stripe's data to `ranges`, and lowers `end` to the end of its map.
 Task<Status> fetch_stripe_map(Layout& layout, uint32_t stripe, uint64_t offset,
                               std::vector<ByteRange>& ranges, uint64_t& end) {
+  CO_RETURN_IF_ERROR(layout.check_storage());
   const uint64_t min_version = layout.get_view().get_min_version(stripe);
   if (min_version == 0) co_return Status();
   StripeRead read{.range = {offset, kMaxFileSize}};

@@ -78,6 +78,7 @@ Task<bool> deliver_payload(Runtime& runtime, StripeRead& read, rpc::Response<pb:
 
 Task<Status> read_stripe(Layout& layout, StripeRead& read) {
   const uint32_t stripe = read.request.stripe();
+  CO_RETURN_IF_ERROR(layout.check_storage());
   const uint64_t min_version = layout.get_view().get_min_version(stripe);
   read.request.clear_loss();
   if (layout.get_view().is_incomplete())
@@ -94,6 +95,7 @@ Task<Status> read_stripe(Layout& layout, StripeRead& read) {
   read.request.set_min_version(min_version);
   if (layout.get_placement()->scheme.is_erasure_coded()) {
     CO_ASSIGN_OR_RETURN(const uint64_t version, co_await read_from_shards(layout, read));
+    CO_RETURN_IF_ERROR(layout.check_storage());
     layout.get_view().observe_version(stripe, version);
     co_return Status();
   }
@@ -105,6 +107,7 @@ Task<Status> read_stripe(Layout& layout, StripeRead& read) {
     const bool has_blocks = reply.response.reply.has_pieces() && read.request.accepts_blocks();
     read.first_lost_offset = find_first_lost_offset(read, &reply.response.reply);
     if (co_await deliver_payload(layout.get_runtime(), read, std::move(reply.response))) {
+      CO_RETURN_IF_ERROR(layout.check_storage());
       layout.get_view().observe_version(stripe, version);
       co_return Status();
     }

@@ -11,7 +11,7 @@
 
 namespace leasefs::client {
 
-// Shared by the Session's handles of the file. Versions never decrease.
+// Shared by the Session's handles of the file. The versions of one storage never decrease.
 class FileView {
  public:
   // `close_count` is shared by the views of one Session.
@@ -19,6 +19,7 @@ class FileView {
 
   [[nodiscard]] uint64_t get_size() const { return view_.size(); }
   [[nodiscard]] uint64_t get_change_count() const { return view_.change_count(); }
+  [[nodiscard]] uint64_t get_storage_id() const { return view_.storage_id(); }
   [[nodiscard]] bool is_incomplete() const { return view_.has_loss(); }
   [[nodiscard]] const pb::FileLoss& get_loss() const { return view_.loss(); }
   // Changes whenever data that was read earlier may have become outdated for this Session.
@@ -32,6 +33,10 @@ class FileView {
   // Takes the contents of `view` if it is newer.
   void merge_view(pb::FileView& view) {
     if (generation_ > 0 && view.change_count() <= view_.change_count()) return;
+    if (view.storage_id() != view_.storage_id()) {
+      observed_versions_.clear();
+      is_scattered_.reset();
+    }
     view_.Swap(&view);
     absl::erase_if(observed_versions_, [&](const auto& entry) {
       return entry.second <= get_view_version(entry.first);

@@ -82,6 +82,9 @@ class Handle : public std::enable_shared_from_this<Handle> {
   // True if the last close is to report that the ended layout has lost nothing.
   [[nodiscard]] bool is_report_deferred() const { return is_report_deferred_; }
   void defer_report() { is_report_deferred_ = true; }
+  // `callback` runs when the layout is superseded, and must see to its close. It may be empty.
+  void set_superseded_callback(Callback callback) { on_superseded_ = std::move(callback); }
+  [[nodiscard]] Callback take_superseded_callback() { return std::exchange(on_superseded_, {}); }
   [[nodiscard]] LocalTime get_open_time() const { return open_time_; }
 
   // `range` is the hull of `pieces`, and is not empty.
@@ -131,6 +134,7 @@ class Handle : public std::enable_shared_from_this<Handle> {
   bool is_report_deferred_ = false;
   bool was_view_outdated_ = false;  // At the last read without a view lease.
   std::function<void(Handle&)> on_retired_;
+  Callback on_superseded_;
   LocalTime open_time_;
   Layout layout_;
   Writer writer_;

@@ -78,6 +78,18 @@ void LayoutState::end(Error cause) {
   if (on_change_) on_change_();
 }
 
+void LayoutState::end_superseded() {
+  if (!status_) return;
+  is_superseded_ = true;
+  end({ErrorCode::kBadStateid, fmt::format("file {} has been migrated", file_id_)});
+}
+
+Status LayoutState::check_storage() {
+  if (view_.get_storage_id() == storage_id_) return {};
+  end_superseded();
+  return status_;
+}
+
 // A state that adds rights or changes the epoch is usable only with the view that goes with it.
 bool LayoutState::needs_view(const pb::Layout& state, const SegmentSet& segments) const {
   return state.epoch() != get_epoch() || (state.is_only_writer() && !is_only_writer_) ||
@@ -92,6 +104,7 @@ bool LayoutState::merge_state(pb::Layout& state) {
   lease_->get_clock().raise_stamp_floor(state.time());
   record_stamp(state.time(), /*binds_leased_stamps=*/true);
   adopt_stamp_margin(state.stamp_margin());
+  if (state.is_superseded() || (placement_ && state.storage_id() != storage_id_)) end_superseded();
   if (!status_) return false;
   const LayoutVersion version{state.term(), state.seqid()};
   if (version < barrier_) return state.epoch() > get_epoch();
@@ -129,6 +142,7 @@ Status LayoutState::adopt_placement(const pb::Layout& state) {
                       state.epoch());
   }
   placement_ = std::move(placement);
+  storage_id_ = state.storage_id();
   return {};
 }
 

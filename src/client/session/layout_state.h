@@ -93,6 +93,11 @@ class LayoutState {
     is_closed_ = true;
     end({ErrorCode::kBadStateid, "the handle is closed"});
   }
+  // True if the layout has ended because the file was migrated. The metadata server still has it.
+  [[nodiscard]] bool is_superseded() const { return is_superseded_; }
+  // Ends the layout, and fails, if the view belongs to other storage than the placement. Call it
+  // before each use of the view's stripe versions.
+  Status check_storage();
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   // `callback` is invoked after the placement has changed or the layout has ended.
   void set_change_callback(Callback callback) { on_change_ = std::move(callback); }
@@ -138,6 +143,7 @@ class LayoutState {
 
  private:
   [[nodiscard]] bool needs_view(const pb::Layout& state, const SegmentSet& segments) const;
+  void end_superseded();
   Status adopt_placement(const pb::Layout& state);
 
   Runtime& runtime_;
@@ -161,6 +167,8 @@ class LayoutState {
   std::shared_ptr<const Placement> placement_;
   Status status_;
   bool is_closed_ = false;
+  bool is_superseded_ = false;
+  uint64_t storage_id_ = 0;  // Of placement_, as in pb::Layout.
 
   LocalTime view_lease_end_;
   Stamp view_lease_expiry_;  // The same end on the metadata server's clock.

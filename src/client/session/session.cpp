@@ -50,6 +50,10 @@ class ConnectedSession final : public Session {
     co_return opened;
   }
 
+  Task<Result<bool>> migrate_file(MigrationRequest request) override {
+    return client::migrate_file(state_, std::move(request));
+  }
+
   Task<Result<pb::Stat::Reply>> call(pb::Stat::Request request) override {
     if (auto reply = co_await state_.get_name_leases().find_attributes(request)) {
       co_return std::move(*reply);

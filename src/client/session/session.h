@@ -7,6 +7,7 @@
 #include <memory>
 #include <span>
 
+#include "client/migration/migration.h"
 #include "common/async.h"
 #include "common/buffer.h"
 #include "common/cluster_clock.h"
@@ -271,6 +272,8 @@ class Session {
   // An unset iomode means the highest that `read` and `write` allow.
   virtual Task<Result<std::shared_ptr<File>>> open(pb::Open::Request request,
                                                    OpenOptions options = {}) = 0;
+  // See client/migration/migration.h.
+  virtual Task<Result<bool>> migrate_file(MigrationRequest request) = 0;
   // Sizes in replies include this Session's writes. Without `commits_by_age`, STAT and READDIR
   // commit those that extend a file; a mount does that itself.
   virtual Task<Result<pb::Stat::Reply>> call(pb::Stat::Request request) = 0;

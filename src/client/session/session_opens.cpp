@@ -135,7 +135,7 @@ Result<std::shared_ptr<Handle>> SessionState::create_handle(const Attempt& attem
       handle->get_writer().get_space_grant().set_initial_grant(reply->space_grant());
     }
     apply_open_reply(attempt, layout, *reply);
-    RETURN_IF_ERROR(layout.get_status());
+    if (!layout.is_superseded()) RETURN_IF_ERROR(layout.get_status());
   }
   if (reply == nullptr || attempt.lease->is_expired()) {
     layout.end({ErrorCode::kExpired, "the layout ended during OPEN"});

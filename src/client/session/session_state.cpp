@@ -60,6 +60,7 @@ Task<> SessionState::delay_failure() {
 Task<Status> SessionState::disconnect() {
   idle_handles_.close_writable_handles();  // The end of the lease would count them as lost.
   while (running_close_count_ > 0) co_await close_finished_.wait();
+  co_await wait_for_superseded_closes();
   co_await lost_write_recorder_.wait_until_recorded();
   is_disconnected_ = true;
   const Status status = co_await lease_->disconnect();
@@ -147,6 +148,12 @@ void SessionState::retire_handle(Handle& handle) {
   handles_.erase(layout.get_id());
   if (!outstanding_opens_.empty())
     retained_files_.emplace_back(next_open_number_, handle.get_file());
+  // It keeps the file from being deleted until its replacement is open.
+  if (layout.is_superseded() && handle.get_writer().get_uncommitted_range().is_empty()) {
+    discarding_layouts_.insert(layout.get_id());
+    Callback on_superseded = handle.take_superseded_callback();
+    return on_superseded ? on_superseded() : start_superseded_close(layout);
+  }
   loss_reporter_.report_loss(layout, handle.get_writer());
   const Error& cause = layout.get_status().error();
   const bool has_lost_writes = !handle.get_writer().get_uncommitted_range().is_empty();
@@ -211,6 +218,21 @@ Task<> SessionState::discard_layout(std::shared_ptr<Lease> lease, LayoutId layou
   const auto reply = co_await lease->call<pb::LayoutCommit>(std::move(request));
   if (reply || Layout::is_revocation(reply.error())) unmarked_layouts_.erase(layout_id);
   discarding_layouts_.erase(layout_id);
+}
+
+void SessionState::start_superseded_close(const Layout& layout) {
+  ++superseded_close_count_;
+  scope_.spawn(close_superseded_layout(layout.get_lease(), layout.get_id()));
+}
+
+Task<> SessionState::close_superseded_layout(std::shared_ptr<Lease> lease, LayoutId layout_id) {
+  co_await discard_layout(std::move(lease), layout_id, /*has_lost_writes=*/false);
+  --superseded_close_count_;
+  close_finished_.notify_all();
+}
+
+Task<> SessionState::wait_for_superseded_closes() {
+  while (superseded_close_count_ > 0) co_await close_finished_.wait();
 }
 
 std::shared_ptr<Handle> SessionState::find_handle(LayoutId layout_id) const {

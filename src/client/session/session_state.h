@@ -108,6 +108,11 @@ class SessionState {
   // Runs SharedHandle::close() in the background.
   void start_close(std::shared_ptr<SharedHandle> shared);
 
+  // Closes a superseded layout at the metadata server, in the background.
+  void start_superseded_close(const Layout& layout);
+  // Returns once no such close is running.
+  Task<> wait_for_superseded_closes();
+
   // For a descriptor. The layout may have ended since the request took effect.
   Task<Result<OpenResult>> open_shared_handle(pb::Open::Request request, OpenOptions options);
   // Sends one OPEN. The result is a new handle, or `joined` if the metadata server agrees.
@@ -165,6 +170,8 @@ class SessionState {
   void apply_mark(LossReport report, pb::MarkIncomplete::Reply& reply);
   Task<> discard_layout(std::shared_ptr<Lease> lease, LayoutId layout_id, bool has_lost_writes);
 
+  Task<> close_superseded_layout(std::shared_ptr<Lease> lease, LayoutId layout_id);
+
   [[nodiscard]] std::shared_ptr<Handle> find_handle(LayoutId layout_id) const;
   Task<std::shared_ptr<Handle>> wait_for_handle(LayoutId layout_id);
   Task<Result<rpc::Response<pb::LayoutRecall>>> serve_recall(rpc::Call<pb::LayoutRecall> call);
@@ -208,6 +215,7 @@ class SessionState {
   TaskScope scope_;
   JoinableHandles joinable_handles_;
   size_t running_close_count_ = 0;
+  size_t superseded_close_count_ = 0;
   Condition close_finished_{runtime_};
   TaskScope close_scope_;
   IdleHandles idle_handles_{runtime_};

@@ -82,6 +82,7 @@ Task<Status> SharedHandle::replace_handle() {
   remove_reopen_callback();
   previous_handle_ = std::exchange(handle_, std::move(opened->handle));
   reopen_attributes_ = std::move(opened->attributes);
+  close_superseded_layout();
   register_reopen_callback();
   if (!ended_handle_ || !handle_->get_layout().get_status()) co_return Status();
   // A descriptor that has lost a lock writes no more, so the file may be incomplete.
@@ -100,7 +101,17 @@ bool SharedHandle::has_usable_descriptor() const {
          });
 }
 
+void SharedHandle::close_superseded_layout() {
+  if (const auto handle = std::exchange(superseded_handle_, nullptr)) {
+    session_.start_superseded_close(handle->get_layout());
+  }
+}
+
 void SharedHandle::register_reopen_callback() {
+  handle_->set_superseded_callback([this] {
+    superseded_handle_ = handle_;
+    reopen_scope_.spawn(reopen_in_background());
+  });
   if (!reopen_request_.write() || !handle_->get_layout().get_status()) return;
   session_.get_loss_reporter().set_reopen_callback(handle_->get_layout().get_id(),
                                                    [this](bool needs_empty_report) {
@@ -112,6 +123,7 @@ void SharedHandle::register_reopen_callback() {
 }
 
 void SharedHandle::remove_reopen_callback() {
+  handle_->set_superseded_callback({});
   session_.get_loss_reporter().remove_reopen_callback(handle_->get_layout().get_id());
 }
 
@@ -144,6 +156,8 @@ Task<> SharedHandle::close() {
   const Status status = co_await handle_->get_writer().commit(Writer::CommitMode::kClose);
   if (!status) co_await session_.delay_failure();
   remove_reopen_callback();
+  close_superseded_layout();
+  co_await session_.wait_for_superseded_closes();
   if (ended_handle_) unreported_handles_.push_back(std::exchange(ended_handle_, nullptr));
   if (handle_->is_report_deferred()) unreported_handles_.push_back(handle_);
   for (const auto& handle : std::exchange(unreported_handles_, {})) {
@@ -170,6 +184,7 @@ void SharedHandle::abandon() {
   session_.get_joinable_handles().remove_handle(*this);
   reopen_scope_.cancel_all();
   remove_reopen_callback();
+  close_superseded_layout();
   handle_->get_layout().end({ErrorCode::kBadHandle, reopen_request_.write()
                                                         ? "the handle was released without close"
                                                         : "the handle is closed"});

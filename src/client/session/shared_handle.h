@@ -93,6 +93,7 @@ class SharedHandle {
   void register_reopen_callback();
   void remove_reopen_callback();
   Task<> reopen_in_background();
+  void close_superseded_layout();
   Task<> abort_unfinished_layout();
   void close_in_background(std::shared_ptr<SharedHandle> self);
 
@@ -103,6 +104,8 @@ class SharedHandle {
   std::shared_ptr<Handle> previous_handle_;
   std::vector<std::shared_ptr<Handle>> unreported_handles_;  // Earlier ones, with deferred reports.
   std::shared_ptr<Handle> ended_handle_;  // Its empty report waits for a new layout.
+  // Its layout stays open at the metadata server until it has a replacement.
+  std::shared_ptr<Handle> superseded_handle_;
   pb::Attributes reopen_attributes_;
   std::vector<const Descriptor*> descriptors_;
   size_t use_count_ = 0;

@@ -174,7 +174,10 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
     reply.set_first_lost_offset(find_first_lost_offset(
         *view.index, store->get_state().get_summary().lost_extents.get(), request));
   }
-  if (request.has_map_offset()) {
+  if (request.has_map_offset() && request.lists_extents()) {
+    *reply.mutable_extent_list() = build_extent_list(
+        server_.runtime, *view.index, store->get_state().get_summary(), request.map_offset());
+  } else if (request.has_map_offset()) {
     *reply.mutable_data_map() = build_data_map(server_.runtime, *view.index, request.map_offset());
   }
   view.index = nullptr;

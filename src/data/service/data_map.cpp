@@ -10,6 +10,7 @@ namespace {
 
 constexpr SizeLimit kRangesPerMap{"ranges_per_data_map", 512};
 constexpr uint64_t kExtentsPerRange = 128;
+constexpr SizeLimit kExtentsPerList{"extents_per_list", 2048};
 
 }  // namespace
 
@@ -32,6 +33,25 @@ pb::DataMap build_data_map(Runtime& runtime, const ExtentIndex& index, uint64_t 
   }
   ranges.encode_ranges(*map.mutable_ranges());
   return map;
+}
+
+pb::ExtentListing build_extent_list(Runtime& runtime, const ExtentIndex& index,
+                                    const RecordSummary& summary, uint64_t offset) {
+  const uint64_t max_count = runtime.get_size_limit(kExtentsPerList);
+  pb::ExtentListing list;
+  std::vector<LostWrite> extents;
+  for (const StoredExtent& extent : index.find_extents({offset, kMaxFileSize}, max_count)) {
+    extents.push_back({extent.get_range(), extent.stamp});
+    list.add_layout_ids(extent.layout_id);
+  }
+  *list.mutable_extents() = encode_lost_writes(0, extents);
+  list.set_end(extents.size() < max_count ? kMaxFileSize : extents.back().range.end);
+  if (offset > 0) return list;
+  if (summary.lost_extents) *list.mutable_lost_writes() = summary.lost_extents->encode();
+  for (const auto& [layout_id, end] : summary.aborted_ends) {
+    list.set_uncommitted_end(std::max(list.uncommitted_end(), end));
+  }
+  return list;
 }
 
 }  // namespace leasefs::data

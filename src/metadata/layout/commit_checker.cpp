@@ -30,6 +30,7 @@ CommitChecker::CommitChecker(Term& term, DataServers& servers)
   term.add_observer([this](const Effects& effects) {
     if (effects.has_changed_server) stripes_with_quorum_.clear();
     for (const auto& change : effects.changed_stripes) stripes_with_quorum_.erase(change.file_id);
+    for (const FileId file_id : effects.migrated_file_ids) stripes_with_quorum_.erase(file_id);
     for (const Effects::RemovedLayout& removed : effects.removed_layouts) {
       const File* file = state_.find_file(removed.file_id);
       if (file == nullptr || file->layout_ids.empty()) stripes_with_quorum_.erase(removed.file_id);

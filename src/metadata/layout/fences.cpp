@@ -43,7 +43,7 @@ void Fences::encode_pending_fences(ServerId server_id, Messages& messages) const
   for (; fence != fences.end(); ++fence) {
     const Duration retention = std::max<Duration>(term_.get_time_until(fence->expiry()), 0s);
     pb::Fence& message = *messages.Add();
-    message.set_file_id(fence->file_id());
+    message.set_file_id(fence->storage_id() != 0 ? fence->storage_id() : fence->file_id());
     message.set_epoch(fence->epoch());
     *message.mutable_stripes() = fence->stripes();
     message.set_client_id(fence->client_id());

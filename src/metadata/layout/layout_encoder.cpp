@@ -25,7 +25,8 @@ void LayoutEncoder::build_state(const Layout& layout) {
   const File& file = term_.state.files.at(layout.file_id);
   const ClusterTime expiry = recalls_.limit_ticket_expiry(
       layout.id, sessions_.get_session(layout.client_id).ticket_expiry);
-  ticket_.set_file_id(file.id);
+  ticket_.set_file_id(file.get_storage_id());
+  ticket_.set_migrated_file_id(file.foreign_storage_id != 0 ? file.id : 0);
   ticket_.set_client_id(layout.client_id);
   ticket_.set_layout_id(layout.id);
   ticket_.set_epoch(file.placement.epoch);
@@ -49,6 +50,8 @@ void LayoutEncoder::build_state(const Layout& layout) {
 
   state_.set_layout_id(layout.id);
   state_.set_file_id(file.id);
+  state_.set_storage_id(file.foreign_storage_id);
+  state_.set_is_superseded(layout.is_superseded);
   state_.set_term(term_.number);
   state_.set_seqid(recalls_.get_seqid(layout, file));
   state_.set_epoch(file.placement.epoch);

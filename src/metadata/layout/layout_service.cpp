@@ -2,6 +2,7 @@
 
 #include "metadata/layout/executable_guard.h"
 #include "metadata/layout/soft_layout_service.h"
+#include "metadata/migration/migration_target.h"
 #include "metadata/namespace/incomplete_file_service.h"
 #include "metadata/namespace/inode_records.h"
 #include "metadata/namespace/permissions.h"
@@ -33,7 +34,7 @@ Status check_segment_count(const Term& term, const Layout& layout, const Segment
 int get_previous_access(const Term& term, const File& file, const pb::Open::Request& request) {
   if (request.previous_ticket().empty() || request.truncate()) return 0;
   const auto ticket = verify_ticket(request.previous_ticket(), term.options.ticket_key);
-  if (!ticket || ticket->file_id() != file.id) return 0;
+  if (!ticket || get_ticket_file_id(*ticket) != file.id) return 0;
   return (ticket->may_read() ? R_OK | X_OK : 0) | (ticket->may_write() ? W_OK : 0);
 }
 
@@ -118,7 +119,7 @@ bool LayoutService::may_join_layout(const Caller& caller, const pb::Open::Reques
                                     const File& file) const {
   const Layout* layout = term_.state.find_layout(request.shared_layout_id());
   return layout != nullptr && layout->client_id == caller.client_id && layout->file_id == file.id &&
-         request.write() && layout->may_write && !request.execute() &&
+         request.write() && layout->may_write && !layout->is_superseded && !request.execute() &&
          (layout->may_read || !request.read()) && layout->is_append == request.append() &&
          layout->is_privileged == is_superuser(caller.credentials) &&
          layout->first_layout_id >=
@@ -137,6 +138,12 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
   OpenPacer::Admission admission(open_pacer_, caller.client_id);
   while (true) {
     CO_RETURN_IF_ERROR(check_open(caller, request));
+    if (request.migration_source_id() != 0) {
+      stored::Record record;
+      CO_ASSIGN_OR_RETURN(const FileId target_id,
+                          add_migration_target(record, term_, servers_, caller, request));
+      co_return write_layout(caller, request, {target_id, request.iomode()}, std::move(record));
+    }
     CO_ASSIGN_OR_RETURN(const ResolvedPath path, resolve(term_.state, caller.credentials,
                                                          request.location(), follow_symlink, {}));
     if (path.inode == nullptr) co_return create_file(caller, request, path);
@@ -336,6 +343,7 @@ Task<Status> LayoutService::grant_segment(const Caller& caller,
     if (is_writable && !layout->may_write) {
       co_return make_error(ErrorCode::kBadHandle, "layout {} is not open for writing", layout->id);
     }
+    if (layout->is_superseded) co_return {};  // The reply makes the client replace the layout.
     const FileId file_id = layout->file_id;
     if (is_writable && !grace_.may_stamp(file_id)) {
       co_await grace_.wait_until_may_stamp(file_id);

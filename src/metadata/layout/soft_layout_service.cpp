@@ -54,7 +54,7 @@ void reclaim_soft_layouts(Term& term, const Client& client, const pb::Connect::R
     const Result<pb::Ticket> ticket = verify_ticket(bytes, term.options.ticket_key);
     if (!ticket || ticket->client_id() != client_id) continue;
     const LayoutId id = ticket->layout_id();
-    const Inode* inode = term.state.find_inode(ticket->file_id());
+    const Inode* inode = term.state.find_inode(get_ticket_file_id(*ticket));
     if (!is_soft_layout_id(id) || inode == nullptr || client.layout_ids.contains(id) ||
         count_layouts(term, client) >= kMaxLayoutCount) {
       continue;

@@ -86,7 +86,7 @@ Task<Result<pb::MarkIncomplete::Reply>> IncompleteFileService::mark_incomplete(
     co_return make_error(ErrorCode::kBadTicket, "layout {} was not open for writing",
                          ticket.layout_id());
   }
-  const FileId file_id = ticket.file_id();
+  const FileId file_id = get_ticket_file_id(ticket);
   const ByteRange range = decode_range(request.lost_range());
   while (!range.is_empty() && term_.state.find_file(file_id) != nullptr &&
          !co_await recalls_.get_view_leases().try_revoke(file_id)) {

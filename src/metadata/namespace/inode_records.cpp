@@ -104,6 +104,8 @@ void retire_absent_shards(const DataServers& servers, Placement& placement) {
   }
 }
 
+}  // namespace
+
 Status place_file(Term& term, const DataServers& servers, pb::StripingOptions striping,
                   stored::File& file) {
   if (servers.is_awaiting_registrations()) {
@@ -141,8 +143,6 @@ Status place_file(Term& term, const DataServers& servers, pb::StripingOptions st
   *file.mutable_placement() = term.state.encode_stored_placement(placement);
   return {};
 }
-
-}  // namespace
 
 Status check_new_entry(const pb::Credentials& credentials, const ResolvedPath& path,
                        bool is_directory) {

@@ -18,6 +18,10 @@ Result<FileId> add_new_inode(stored::Record& record, Term& term, const DataServe
                              const pb::Credentials& credentials, const ResolvedPath& path,
                              const pb::MakeNode::Request& request);
 
+// Selects the placement of a new file. The fields that `striping` lacks get the cluster's defaults.
+Status place_file(Term& term, const DataServers& servers, pb::StripingOptions striping,
+                  stored::File& file);
+
 // Fails if no write to `file` could commit, because its mirrors outnumber the failure domains.
 Status check_mirror_count(const DataServers& servers, const File& file);
 

@@ -110,7 +110,7 @@ Task<Status> RewriteChecker::check_file(const File& file) {
   const LossState& losses = get_losses(file);
   const Striping striping = file.placement.get_striping();
   pb::CheckRewrite::Request request;
-  request.set_file_id(file.id);
+  request.set_file_id(file.get_storage_id());
   request.set_stripe_unit(striping.stripe_unit);
   request.set_stripe_count(striping.stripe_count);
   request.set_end_offset(file.size);
@@ -139,7 +139,7 @@ Task<Status> RewriteChecker::check_file(const File& file) {
 
 Task<Status> RewriteChecker::check_stripe(pb::CheckRewrite::Request request, uint32_t stripe,
                                           absl::btree_set<LayoutId>& unknown_layout_ids) {
-  const File* file = term_.state.find_file(request.file_id());
+  const File* file = term_.state.find_stored_file(request.file_id());
   const bool is_below_end = uint64_t{stripe} * request.stripe_unit() < request.end_offset();
   if (file == nullptr || (is_below_end && file->stripes[stripe].version == 0)) {
     co_return make_missing_rewrite_error(request.file_id(), stripe);

@@ -63,6 +63,7 @@ Repair::Repair(Term& term, DataServers& servers, const ReplicaTracker& tracker)
   term.add_observer([this](const Effects& effects) {
     for (const auto& change : effects.changed_stripes) schedule_file(change.file_id);
     for (const File& file : effects.deleted_files) hints_.erase(file.id);
+    for (const FileId file_id : effects.migrated_file_ids) hints_.erase(file_id);
   });
   scope_.spawn(plan_scheduled_files());
   scope_.spawn(plan_backlog());

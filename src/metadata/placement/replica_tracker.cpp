@@ -345,6 +345,10 @@ std::optional<Placement> ReplicaTracker::plan_merges(const File& file,
 }
 
 void ReplicaTracker::handle_effects(const Effects& effects) {
+  for (const FileId file_id : effects.migrated_file_ids) {
+    files_.erase(file_id);
+    recoveries_.erase(file_id);
+  }
   for (FileId file_id : effects.files_with_new_records) {
     if (files_.try_emplace(file_id).second) progressed_file_ids_.insert(file_id);
   }

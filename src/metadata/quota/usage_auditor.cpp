@@ -118,7 +118,7 @@ size_t UsageAuditor::add_queries(std::vector<Audit>& audits, FileId file_id,
     ServerQueries& server_queries = queries[replica->server_id];
     server_queries.audit_indexes.push_back(audits.size() - 1);
     pb::MeasureReplicas::Query& query = *server_queries.request.add_queries();
-    query.set_file_id(file_id);
+    query.set_file_id(file->get_storage_id());
     query.set_stripe(stripe);
     query.set_min_version(file->stripes[stripe].version);
     query.set_allocated_end(get_allocated_end(*file));

@@ -84,9 +84,10 @@ Task<Status> RestoreFinisher::decide_files() {
   ScanPacer pacer(term_.runtime);
   std::deque<FileId> backup_ids;
   for (FileId file_id = 0; (file_id = term_.state.files.find_next(file_id)) != 0;) {
-    backup_ids.push_back(file_id);
+    backup_ids.push_back(term_.state.get_storage_id(file_id));
     if (pacer.count_stripes(1)) co_await pacer.pause_scan();
   }
+  std::ranges::sort(backup_ids);
   progress_.set_backup_file_count(backup_ids.size());
   for (FileId last_id = 0; last_id != kEndOfInventory;) {
     TaskGroup fetches(term_.runtime);
@@ -123,8 +124,11 @@ Task<Status> RestoreFinisher::decide_files() {
   co_return Status();
 }
 
-void RestoreFinisher::decide_file(FileId file_id, std::span<const ReportedReplica> replicas) {
-  FileDecision decision = matcher_.decide_file(file_id, replicas);
+void RestoreFinisher::decide_file(FileId storage_id, std::span<const ReportedReplica> replicas) {
+  const File* file = term_.state.find_stored_file(storage_id);
+  // A migration that the backup includes has replaced these replicas.
+  if (file == nullptr && term_.state.find_file(storage_id) != nullptr) return;
+  FileDecision decision = matcher_.decide_file(file != nullptr ? file->id : storage_id, replicas);
   if (!decision.cause) {
     progress_.set_restored_file_count(progress_.restored_file_count() + 1);
   } else if (*decision.cause == pb::LostFile::CHANGED) {
@@ -137,7 +141,7 @@ void RestoreFinisher::decide_file(FileId file_id, std::span<const ReportedReplic
   for (const ReportedReplica* replica : decision.diverged_replicas) {
     progress_.set_diverged_replica_count(progress_.diverged_replica_count() + 1);
     pb::InventoryEntry& entry = *sources_.at(replica->server_id).join_request.add_diverged();
-    entry.set_file_id(file_id);
+    entry.set_file_id(storage_id);
     entry.set_stripe(replica->entry.stripe());
     entry.set_shard_index(replica->entry.shard_index());
     entry.set_version(replica->entry.version());

@@ -31,7 +31,7 @@ class RestoreFinisher {
   };
 
   Task<Status> fetch_page(Source& source);
-  void decide_file(FileId file_id, std::span<const ReportedReplica> replicas);
+  void decide_file(FileId storage_id, std::span<const ReportedReplica> replicas);
   Task<> remove_lost_names();
   Task<> remove_lost_trash_entries();
   Task<Status> join_servers();

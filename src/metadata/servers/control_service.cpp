@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kListedFilesPerRound = 32'768;
 
 bool matches_placement(const State& state, ServerId server_id, const pb::StoredReplica& stored) {
-  const File* file = state.find_file(stored.file_id());
+  const File* file = state.find_stored_file(stored.file_id());
   if (file == nullptr || stored.epoch() != file->placement.epoch ||
       stored.stripe() >= file->stripes.size()) {
     return false;
@@ -117,7 +117,7 @@ Result<pb::Heartbeat::Reply> ControlService::process_heartbeat(const Caller& cal
   tracker_.process_reports(server_id, request.reports());
   for (const pb::ReplicaReport& report : request.reports()) repair_.process_report(report);
   for (FileId file_id : repair_.take_report_requests(server_id))
-    updates_.queue_file(server_id, file_id);
+    updates_.queue_file(server_id, term_.state.get_storage_id(file_id));
   // Any other id comes from a journal that this one has replaced; its data is not ours to delete.
   const auto is_issued = [this](FileId file_id) { return file_id < term_.state.next_id; };
   for (FileId file_id : request.stored_file_ids()) {

@@ -130,8 +130,8 @@ void UpdateStream::restart_stream(ServerId server_id, bool needs_listing) {
   request_distribution();
 }
 
-void UpdateStream::queue_file(ServerId server_id, FileId file_id) {
-  streams_[server_id - 1].dirty_file_ids.insert(file_id);
+void UpdateStream::queue_file(ServerId server_id, FileId storage_id) {
+  streams_[server_id - 1].dirty_file_ids.insert(storage_id);
   request_distribution();
 }
 
@@ -150,24 +150,24 @@ void UpdateStream::handle_effects(const Effects& effects) {
   for (const auto& [file_id, stripe, previous] : effects.changed_stripes) {
     const File& file = term_.state.files.at(file_id);
     if (!may_have_data(file, stripe) && count_syncing_replicas(previous) == 0) continue;
-    queue_stripe(file_id, previous);
-    queue_stripe(file_id, file.placement.stripes[stripe]);
+    queue_stripe(file.get_storage_id(), previous);
+    queue_stripe(file.get_storage_id(), file.placement.stripes[stripe]);
   }
   for (const File& file : effects.deleted_files) {
     if (may_have_uncommitted_batches(file)) {
       // One record can delete any number of them, at the end of a lease.
-      deleted_files_.emplace_back(file.id, file.placement.stripes);
+      deleted_files_.emplace_back(file.get_storage_id(), file.placement.stripes);
       request_distribution();
       continue;
     }
     for (const uint32_t stripe : list_used_stripes(file)) {
-      queue_stripe(file.id, file.placement.stripes[stripe]);
+      queue_stripe(file.get_storage_id(), file.placement.stripes[stripe]);
     }
   }
 }
 
-void UpdateStream::queue_stripe(FileId file_id, const StripePlacement& stripe) {
-  for (const ReplicaPlacement& replica : stripe.replicas) queue_file(replica.server_id, file_id);
+void UpdateStream::queue_stripe(FileId storage_id, const StripePlacement& stripe) {
+  for (const ReplicaPlacement& replica : stripe.replicas) queue_file(replica.server_id, storage_id);
 }
 
 void UpdateStream::queue_lagging_replicas(const File& file, bool is_poll) {
@@ -182,7 +182,8 @@ void UpdateStream::queue_lagging_replicas(const File& file, bool is_poll) {
           progress.stream_id != stream.id || progress.sent_version < stripe.version;
       const bool is_unreported =
           is_syncing || (replica.is_writable() && progress.durable_version < stripe.version);
-      if (is_unsent || (is_poll && is_unreported)) stream.dirty_file_ids.insert(file.id);
+      if (is_unsent || (is_poll && is_unreported))
+        stream.dirty_file_ids.insert(file.get_storage_id());
     }
   }
 }
@@ -206,7 +207,9 @@ void UpdateStream::start_listing(ServerId server_id) {
     const uint64_t count = term_.state.files.at(file_id).stripes.size();
     stripe_count += count;
     cost += count * (count + kStateChangeCost);
-    if (stripe_count <= max_stripe_count) stream.dirty_file_ids.insert(file_id);
+    if (stripe_count <= max_stripe_count) {
+      stream.dirty_file_ids.insert(term_.state.get_storage_id(file_id));
+    }
     if (cost <= max_cost) {
       stream.unsynced_file_ids.push_back(file_id);
     } else {
@@ -320,7 +323,7 @@ void UpdateStream::advance_listing(ServerId server_id, size_t max_file_count) {
       stream.listing = Listing::kQueued;
       return;
     }
-    stream.dirty_file_ids.insert(stream.last_listed_id);
+    stream.dirty_file_ids.insert(term_.state.get_storage_id(stream.last_listed_id));
   }
 }
 
@@ -439,9 +442,9 @@ pb::UpdateReplicas::Request UpdateStream::take_update(ServerId server_id) {
   return request;
 }
 
-size_t UpdateStream::encode_file(ServerId server_id, FileId file_id, pb::FileUpdate& update) {
-  update.set_file_id(file_id);
-  const File* file = term_.state.find_file(file_id);
+size_t UpdateStream::encode_file(ServerId server_id, FileId storage_id, pb::FileUpdate& update) {
+  update.set_file_id(storage_id);
+  const File* file = term_.state.find_stored_file(storage_id);
   if (file == nullptr) {
     update.set_epoch(kDeletedEpoch);
     return 0;
@@ -472,7 +475,7 @@ size_t UpdateStream::encode_file(ServerId server_id, FileId file_id, pb::FileUpd
     }
     if (replica->state == pb::REPLICA_SYNCING &&
         servers_.get_server(server_id).report.disks_size() > 1) {
-      const uint64_t stored_bytes = term_.space_ledger.get_replica_bytes(file_id, index);
+      const uint64_t stored_bytes = term_.space_ledger.get_replica_bytes(file->id, index);
       message.set_copy_bytes(stored_bytes > 0 ? stored_bytes
                                               : std::min(estimate_replica_bytes(*file, index),
                                                          get_replica_size_limit(servers_, stripe)));

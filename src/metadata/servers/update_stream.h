@@ -16,7 +16,7 @@ class UpdateStream {
   // Starts the stream on the channel on which the server has just registered.
   void restart_stream(ServerId server_id, bool needs_listing);
   // Sends the server the current state of a file, which may be deleted.
-  void queue_file(ServerId server_id, FileId file_id);
+  void queue_file(ServerId server_id, FileId storage_id);
   // The server has applied every change of the state that is older than the result.
   [[nodiscard]] ClusterTime get_applied_time(ServerId server_id) const;
 
@@ -25,7 +25,7 @@ class UpdateStream {
   struct Stream {
     uint64_t id = 0;  // Changes whenever sent updates may have been lost.
     uint64_t update_number = 0;
-    absl::btree_set<FileId> dirty_file_ids;
+    absl::btree_set<FileId> dirty_file_ids;  // Storage ids; see File::get_storage_id().
     Listing listing = Listing::kNone;
     FileId last_listed_id = 0;  // While kRunning.
     // Written files whose replicas the listing has yet to mark as syncing.
@@ -42,7 +42,7 @@ class UpdateStream {
   };
 
   void handle_effects(const Effects& effects);
-  void queue_stripe(FileId file_id, const StripePlacement& stripe);
+  void queue_stripe(FileId storage_id, const StripePlacement& stripe);
   void queue_lagging_replicas(const File& file, bool is_poll);
   void start_listing(ServerId server_id);
   // Processes some of `unsynced_file_ids`.
@@ -64,7 +64,7 @@ class UpdateStream {
   Task<> send_updates(ServerId server_id, rpc::ChannelPointer channel);
   pb::UpdateReplicas::Request take_update(ServerId server_id);
   // Each returns the number of stripe records that it has encoded.
-  size_t encode_file(ServerId server_id, FileId file_id, pb::FileUpdate& update);
+  size_t encode_file(ServerId server_id, FileId storage_id, pb::FileUpdate& update);
   size_t encode_records(const File& file, ServerId server_id, pb::ReplicaUpdate& update);
 
   Term& term_;

@@ -120,6 +120,12 @@ void SpaceService::handle_effects(const Effects& effects) {
       remove_grant(removed.layout_id, grant->max_stored_bytes);
     }
   }
+  for (const FileId file_id : effects.migrated_file_ids) {
+    open_base_bytes_.clear();
+    for (const LayoutId layout_id : term_.state.files.at(file_id).layout_ids) {
+      if (grants_.contains(layout_id)) remove_grant(layout_id, 0);
+    }
+  }
   ledger_.update_placements(term_.state, effects.changed_stripes);
   FileId previous_file_id = 0;
   for (const Effects::ChangedStripe& change : effects.changed_stripes) {
@@ -177,13 +183,15 @@ void SpaceService::process_reply(const Caller& caller, const pb::Heartbeat::Requ
   const ClusterTime now = term_.get_time();
   reply.set_space_time(now);
   ledger_.request_replica_sizes(server_id, reply);
+  for (FileId& id : *reply.mutable_unsized_file_ids()) id = term_.state.get_storage_id(id);
   reply.set_granted_bytes(ledger_.get_server(server_id).granted_bytes);
   if (!request.space().disks().empty()) {
     *reply.mutable_replacement_reserve() = ledger_.get_replacement_reserve(server_id);
   }
   if (request.space().is_unbalanced()) {
     for (const auto& [file_id, file] : ledger_.get_files()) {
-      if (is_charged_to(file, server_id)) reply.add_granted_file_ids(file_id);
+      if (is_charged_to(file, server_id))
+        reply.add_granted_file_ids(term_.state.get_storage_id(file_id));
     }
     std::ranges::sort(*reply.mutable_granted_file_ids());
   }
@@ -195,7 +203,7 @@ void SpaceService::process_reply(const Caller& caller, const pb::Heartbeat::Requ
 void SpaceService::process_reply(const Caller& /*caller*/, const pb::Open::Request& /*request*/,
                                  pb::Open::Reply& reply) {
   const Layout* layout = term_.state.find_layout(reply.layout().layout_id());
-  if (layout == nullptr || !layout->may_write) return;
+  if (layout == nullptr || !layout->may_write || layout->is_superseded) return;
   // A repeated OPEN finds the grant of its first execution.
   if (!grants_.contains(layout->id)) {
     set_grant(*layout, {}, 0);
@@ -214,7 +222,7 @@ void SpaceService::process_reply(const Caller& /*caller*/, const pb::Connect::Re
     if (!client->layout_ids.contains(reclaimed.layout_id())) continue;
     const Layout& layout = term_.state.layouts.at(reclaimed.layout_id());
     const LayoutGrant* grant = find_value(grants_, layout.id);
-    if (layout.may_write && (grant == nullptr || grant->is_presumed) &&
+    if (layout.may_write && !layout.is_superseded && (grant == nullptr || grant->is_presumed) &&
         check_amount(reclaimed.amount(), term_.state.files.at(layout.file_id),
                      kMaxUnrequiredBytes)) {
       open_base_bytes_.clear();
@@ -232,6 +240,11 @@ Result<pb::GetSpace::Reply> SpaceService::get_space(const Caller& caller,
   ASSIGN_OR_RETURN(const Layout* layout, sessions_.get_own_layout(caller, request.layout_id()));
   if (!layout->may_write) {
     return make_error(ErrorCode::kBadHandle, "layout {} is not open for writing", layout->id);
+  }
+  pb::GetSpace::Reply reply;
+  if (layout->is_superseded) {
+    reply.set_delay_reason("the file has been migrated");
+    return reply;
   }
   const File& file = term_.state.files.at(layout->file_id);
   for (const pb::SpaceAmount* amount : {&request.held(), &request.required(), &request.desired()}) {
@@ -251,7 +264,6 @@ Result<pb::GetSpace::Reply> SpaceService::get_space(const Caller& caller,
   }
   commit_round_.record_answer(layout->id, request.commit_round_time());
 
-  pb::GetSpace::Reply reply;
   if (!grant->is_complete) {
     spares_.select_spares(
         file, request.required().stripes().empty() ? 0 : request.required().extra_bytes(0));

@@ -28,4 +28,6 @@ void set_pending_records(File& file, Stripe& stripe, std::span<const StripeRecor
 // Frees the rows that no stripe uses, once there are more rows than twice the pending records.
 void compact_record_table(File& file);
 
+bool has_records(const File& file);
+
 }  // namespace leasefs::metadata

@@ -91,6 +91,12 @@ class RecordApplier {
   void set_replica_merge(const stored::ReplicaMerge& merge);
   Status trim_records(const stored::TrimRecords& change);
 
+  // state_migrations.cpp: the conversion of files to other placements.
+  Status put_migration(const stored::Migration& migration);
+  void outdate_migrations(FileId source_id);
+  void swap_storage(File& source, File& target);
+  Status finish_migration(const stored::FinishMigration& change);
+
   // state_restore.cpp: restores from a backup.
   void add_restore_fields(File& file, std::span<const IndexedCount> stripes, StripeRecord& record);
   Status add_change_marker(const stored::ChangeMarker& marker);

@@ -137,6 +137,7 @@ void encode_layout(const State& state, const Layout& layout, stored::Layout& mes
   message.set_has_been_writable(layout.has_been_writable);
   message.set_is_executing(layout.is_executing);
   message.set_is_append(layout.is_append);
+  message.set_is_superseded(layout.is_superseded);
   if (layout.first_layout_id != layout.id) message.set_first_layout_id(layout.first_layout_id);
   message.set_last_transaction(layout.last_transaction);
 }
@@ -228,6 +229,9 @@ std::string serialize_snapshot(const State& state) {
   write_locks(state, writer);
   write_retentions(state, writer);
   write_replica_merges(state, writer);
+  for (const auto& [target_id, migration] : state.migrations) {
+    *writer.add_mutation().mutable_put_migration() = migration;
+  }
   for (const auto& [key, reply] : state.command_replies) {
     *writer.add_mutation().mutable_add_command_reply() = reply;
   }

@@ -98,6 +98,7 @@ pb::FileView encode_view(const File& file) {
   pb::FileView view;
   view.set_change_count(file.change_count);
   view.set_size(file.size);
+  view.set_storage_id(file.foreign_storage_id);
   auto& versions = *view.mutable_stripe_versions();
   const auto entries = file.stripes.get_entries();
   const size_t written_end = entries.empty() ? 0 : entries.back().index + 1;
@@ -140,6 +141,7 @@ pb::Attributes encode_attributes(const State& state, const Inode& inode) {
     // Programs must not skip lost bytes as holes.
     if (!attributes.is_incomplete()) attributes.set_hole_bytes(file->allocation.hole_bytes);
     attributes.set_saved_bytes(file->allocation.saved_bytes);
+    attributes.set_storage_id(file->foreign_storage_id);
   }
   return attributes;
 }
@@ -265,6 +267,10 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
     case Kind::kAddCommandReply:
       add_command_reply(mutation.add_command_reply());
       return {};
+    case Kind::kPutMigration:
+      return put_migration(mutation.put_migration());
+    case Kind::kFinishMigration:
+      return finish_migration(mutation.finish_migration());
     case Kind::KIND_NOT_SET:
       break;
   }

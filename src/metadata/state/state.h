@@ -90,6 +90,7 @@ struct ExclusiveSegment {
 // The data and layout state of a regular file.
 struct File {
   FileId id = 0;
+  FileId foreign_storage_id = 0;  // From the last migration; read it with get_storage_id().
   uint64_t size = 0;
   Allocation allocation;
   uint64_t change_count = 0;
@@ -124,6 +125,10 @@ struct File {
   ReleasedRanges fenced;  // Free for conflicting grants once `fence_id` is complete.
   uint64_t fence_id = 0;
 
+  // The id of the file in tickets, and in all messages to and from data servers.
+  [[nodiscard]] FileId get_storage_id() const {
+    return foreign_storage_id != 0 ? foreign_storage_id : id;
+  }
   [[nodiscard]] uint32_t get_replica_count() const { return placement.scheme.get_replica_count(); }
   [[nodiscard]] uint32_t get_restore_number(uint32_t stripe) const {
     return stripe < restore_numbers.size() ? restore_numbers[stripe] : 0;
@@ -143,6 +148,7 @@ struct Layout {
   bool is_executing = false;  // The handle of a running program.
   bool is_append = false;     // This and the next are as in pb::Open.
   LayoutId first_layout_id = 0;
+  bool is_superseded = false;  // As in pb::Layout.
 
   // True if its end without a close sets may_be_incomplete.
   [[nodiscard]] bool sets_loss_state() const { return may_write && !is_append; }
@@ -182,6 +188,10 @@ struct State {
   [[nodiscard]] bool has_server(ServerId id) const { return id >= 1 && id <= servers.size(); }
   [[nodiscard]] const stored::Server& get_server(ServerId id) const { return servers.at(id - 1); }
   [[nodiscard]] bool is_drained(ServerId id) const;
+  // Returns the file with that File::get_storage_id(), or null.
+  [[nodiscard]] const File* find_stored_file(FileId storage_id) const;
+  // Returns `file_id` for a file that does not exist.
+  [[nodiscard]] FileId get_storage_id(FileId file_id) const;
   // Returns the files for which may_have_uncommitted_batches() holds and that place a stripe on
   // `id`.
   [[nodiscard]] std::vector<FileId> list_written_files(ServerId id) const;
@@ -221,6 +231,8 @@ struct State {
   UsageTable usage;
   TrashTable trash;
   absl::btree_map<FileId, pb::LostFile> lost_files;
+  absl::btree_map<FileId, stored::Migration> migrations;   // By target.
+  absl::btree_map<FileId, FileId> file_ids_by_storage_id;  // Of the migrated files.
   LegacyReplay legacy;
   KeyPolicies key_policies;
   // The replies to the latest requests of commands, by send_time and request checksum.
@@ -261,6 +273,8 @@ struct Effects {
   std::vector<ChangedStripe> changed_stripes;
   std::vector<NewEpoch> new_epochs;
   std::vector<File> deleted_files;
+  // They have other stripes, so all that is known about their replicas is void.
+  std::vector<FileId> migrated_file_ids;
   std::vector<ReleasedLock> released_locks;
   bool has_new_fence = false;
   bool has_changed_server = false;

@@ -24,11 +24,6 @@ Status check_stripe(const File& file, uint32_t stripe) {
   return make_error(ErrorCode::kCorrupt, "file {} has no stripe {}", file.id, stripe);
 }
 
-bool has_records(const File& file) {
-  return std::ranges::any_of(file.stripes.get_entries(),
-                             [](const auto& entry) { return !entry.value.records.empty(); });
-}
-
 ReleasedRanges decode_released_ranges(const stored::ReleasedRanges& message) {
   return {decode_range(message.writable()), decode_range(message.exclusive())};
 }
@@ -78,8 +73,14 @@ Result<std::vector<IndexedCount>> decode_batch_counts(const stored::Commit& comm
 
 }  // namespace
 
+bool has_records(const File& file) {
+  return std::ranges::any_of(file.stripes.get_entries(),
+                             [](const auto& entry) { return !entry.value.records.empty(); });
+}
+
 Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
   File file{.id = file_id,
+            .foreign_storage_id = message.view().storage_id(),
             .size = message.view().size(),
             .change_count = message.view().change_count(),
             .lost_transaction_count = message.lost_transaction_count(),
@@ -100,6 +101,8 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
                                  message.aborted_layout_ids().end());
   RETURN_IF_ERROR(decode_stripes(message, file));
   load_losses(file, message);
+  if (file.foreign_storage_id != 0)
+    state_.file_ids_by_storage_id[file.foreign_storage_id] = file_id;
   add_stripes(file);
   state_.file_ids_with_records.set_membership(file_id, has_records(file));
   state_.file_ids_with_aborts.set_membership(file_id, !file.aborted_layout_ids.empty());
@@ -115,6 +118,8 @@ void RecordApplier::delete_file(File& file) {
   state_.file_ids_with_aborts.set_membership(file_id, false);
   state_.incomplete_file_ids.erase(file_id);
   state_.loss_file_ids.erase(file_id);
+  state_.migrations.erase(file_id);
+  state_.file_ids_by_storage_id.erase(file.foreign_storage_id);
   effects_.deleted_files.push_back(std::move(file));
   state_.files.erase(file_id);
 }
@@ -247,6 +252,7 @@ Status RecordApplier::set_size(const stored::SetSize& change) {
   const UsageUpdate update(state_, file->id);
   if (change.size() < file->size) {
     const uint64_t epoch = ++file->placement.epoch;
+    outdate_migrations(file->id);
     std::vector<IndexedCount> written_stripes;
     for (const auto& entry : file->stripes.get_entries()) written_stripes.push_back({entry.index});
     append_records(

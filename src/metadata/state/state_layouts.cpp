@@ -35,7 +35,8 @@ Status RecordApplier::add_layout(const stored::Layout& message) {
              .is_executing = message.is_executing(),
              .is_append = message.is_append(),
              .first_layout_id =
-                 message.first_layout_id() != 0 ? message.first_layout_id() : message.layout_id()});
+                 message.first_layout_id() != 0 ? message.first_layout_id() : message.layout_id(),
+             .is_superseded = message.is_superseded()});
   if (!is_new) return make_error(ErrorCode::kCorrupt, "layout {} exists", message.layout_id());
   Layout& layout = position->second;
   client->layout_ids.insert(layout.id);

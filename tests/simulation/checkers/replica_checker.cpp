@@ -48,9 +48,9 @@ void ReplicaChecker::observe_metadata_calls(FrameMonitor& monitor) {
     if (!layout.has_view()) return;
     auto versions = layout.view().stripe_versions();
     const pb::Ticket ticket = verify_ticket(layout.ticket(), ticket_key_).value();
-    files_[layout.file_id()].scheme = decode_scheme(ticket.scheme()).value();
+    files_[ticket.file_id()].scheme = decode_scheme(ticket.scheme()).value();
     versions.Resize(static_cast<int>(ticket.stripe_count()), 0);
-    files_[layout.file_id()].views.insert(
+    files_[ticket.file_id()].views.insert(
         {layout.view().change_count(), layout.view().size(), {versions.begin(), versions.end()}});
   });
   monitor.observe_requests<pb::SetAttributes>(

@@ -24,6 +24,7 @@ struct RunKind {
   bool has_regular_writes;
   size_t disk_count;  // Of each data server.
   bool has_erasure_coding;
+  bool has_migrations;
   // The disks are so small that writes wait for space grants or fail. They grow only once every
   // call has returned and every file has been read, and are full again when the files are removed.
   bool has_small_disks = false;
@@ -87,6 +88,7 @@ WorkloadOptions draw_workload_options(Random& random, RunKind kind, const Cluste
       kind.has_large_files ? 3s : random.draw_value<Duration>({150ms, 400ms, 1500ms});
   options.relaxed_probability = random.draw_value({0.0, 0.3});
   options.removal_probability = random.draw_value({0.0, 0.0, 0.1});
+  options.has_migrations = kind.has_migrations;
   options.expects_no_errors = kind.is_tolerable;
   return options;
 }
@@ -122,11 +124,12 @@ uint64_t get_full_capacity(SimulatedDisk& disk) {
 
 class RandomRun {
  public:
-  RandomRun(uint64_t seed, bool has_erasure_coding)
+  RandomRun(uint64_t seed, RunFeatures features)
       : simulator_(seed),
         random_(simulator_.get_random()),
-        kind_{random_.draw_boolean(0.3), random_.draw_boolean(0.03), seed % 4 == 1,
-              seed % 7 < 2 ? 2 + seed % 7 : 1, has_erasure_coding},
+        kind_{
+            random_.draw_boolean(0.3),       random_.draw_boolean(0.03),  seed % 4 == 1,
+            seed % 7 < 2 ? 2 + seed % 7 : 1, features.has_erasure_coding, features.has_migrations},
         cluster_(simulator_, draw_cluster_options(simulator_, kind_, seed)),
         workload_(simulator_, recorder_, cluster_.get_report(),
                   draw_workload_options(random_, kind_, cluster_.get_options())) {
@@ -344,8 +347,8 @@ class RandomRun {
 
 }  // namespace
 
-RunResult run_seed(uint64_t seed, bool has_erasure_coding) {
-  return RandomRun(seed, has_erasure_coding).run_phases();
+RunResult run_seed(uint64_t seed, RunFeatures features) {
+  return RandomRun(seed, features).run_phases();
 }
 
 }  // namespace leasefs::simulation

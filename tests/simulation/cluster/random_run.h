@@ -14,7 +14,12 @@ struct RunResult {
   uint64_t trace_hash = 0;
 };
 
+struct RunFeatures {
+  bool has_erasure_coding = false;
+  bool has_migrations = false;
+};
+
 // Checks safety while faults occur; then progress, redundancy and the reclamation of space.
-RunResult run_seed(uint64_t seed, bool has_erasure_coding = false);
+RunResult run_seed(uint64_t seed, RunFeatures features = {});
 
 }  // namespace leasefs::simulation

@@ -84,6 +84,9 @@ Task<> Workload::run_application(ClientMachine& machine) {
     machine.spawn_task(trees_.run_changes(machine.get_node(), session.session));
     machine.spawn_task(trees_.run_lookups(machine.get_node(), session.session));
   }
+  if (options_.has_migrations && random_.draw_boolean(0.7)) {
+    machine.spawn_task(run_migrations(machine.get_node(), session.session));
+  }
   co_await run_namespace_calls(machine.get_node(), session);
 }
 
@@ -273,6 +276,30 @@ Task<Status> Workload::remove_path(RecordedSession session, std::string path) {
   spdlog::debug("remove {}", path);
   CO_RETURN_IF_ERROR(co_await session.session.call(request));
   co_return {};
+}
+
+// The faults of a run presume its redundancy, so only runs with shards change the scheme.
+Task<> Workload::run_migrations(Node& node, client::Session& session) {
+  while (!is_stopping_) {
+    co_await sleep_for(node, random_.draw_duration({0s, 4s}));
+    const uint64_t stripe_unit = options_.max_offset < kMiB ? random_.draw_value({64, 256, 4096})
+                                                            : random_.draw_value({64 * kKiB, kMiB});
+    std::string settings =
+        fmt::format("stripe_unit={} stripe_count={} compression={}", stripe_unit,
+                    random_.draw_integer(1, 4), random_.draw_boolean() ? "always" : "never");
+    if (const auto scheme = options_.erasure_coding) {
+      // The checkers expect at least the shards' number of acknowledgements.
+      const uint32_t mirror_count =
+          std::max(scheme->get_commit_count(), scheme->parity_shard_count + 1);
+      settings += mirror_count > kMaxMirrorCount || random_.draw_boolean()
+                      ? fmt::format(" erasure_coding={}", format_erasure_coding(*scheme))
+                      : fmt::format(" mirrors={}", mirror_count);
+    }
+    const Result<bool> result = co_await session.migrate_file(
+        {.location = client::make_location(draw_path()), .settings = settings, .timeout = 5s});
+    if (!result) spdlog::debug("the migration failed: {}", result.error().message);
+    report_.increment_counter(result ? "migrations finished" : "migrations failed");
+  }
 }
 
 Task<> Workload::run_namespace_calls(Node& node, RecordedSession session) {

@@ -33,6 +33,7 @@ struct WorkloadOptions {
   std::vector<FileOperation> operations;  // Drawn uniformly; repeat one to give it more weight.
   double relaxed_probability = 0;
   double removal_probability = 0;
+  bool has_migrations = false;
   // False if the faults may outlast a lease or an operation's timeout.
   bool expects_no_errors = true;
 };
@@ -67,6 +68,7 @@ class Workload {
   Task<Status> write_random_pieces(RecordedFile& file);
   Task<Status> read_sequentially(Node& node, RecordedFile& file);
   Task<Status> remove_path(RecordedSession session, std::string path);
+  Task<> run_migrations(Node& node, client::Session& session);
   Task<> run_namespace_calls(Node& node, RecordedSession session);
   void check_outcome(const Node& node, const Status& status);
 

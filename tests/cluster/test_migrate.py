@@ -1,0 +1,121 @@
+"""`leasefs migrate` on real processes: open files, trees, refusals and restores."""
+
+import fcntl
+import mmap
+import os
+
+from cluster.restores import finish_restore, restore_backup, take_backup, wait_until_fsck_passes
+from cluster.workloads import MIB, assert_same_bytes, generate_bytes
+from support.processes import wait_until
+
+
+def get_identity(path):
+    status = os.stat(path)
+    return (status.st_ino, status.st_size, status.st_blocks, status.st_mode, status.st_mtime_ns,
+            status.st_ctime_ns)
+
+
+def get_error(cluster, *arguments):
+    result = cluster.run_command("migrate", *arguments, check=False)
+    assert result.returncode == 1
+    return result.stderr
+
+
+def test_open_file_moves_between_mirrors_and_shards(start_cluster, monkeypatch):
+    monkeypatch.setenv("LEASEFS_TEST_ERASURE_CODING", "1")
+    cluster = start_cluster(metadata_servers=1, data_servers=6)
+    path = cluster.mount().path / "file"
+    expected = bytearray(generate_bytes(20 * MIB) + bytes(20 * MIB) + b"tail")
+    with open(path, "wb") as file:
+        file.write(expected[:20 * MIB])
+        file.seek(40 * MIB)
+        file.write(b"tail")
+    with open(path, "r+b", buffering=0) as writer, open(path, "rb", buffering=0) as reader, \
+            mmap.mmap(writer.fileno(), 0) as mapping:
+        fcntl.lockf(writer, fcntl.LOCK_EX)
+        for index, (flags, key, value) in enumerate((
+                (["--erasure-coding=4+2"], "erasure_coding", "4+2"),
+                (["--mirrors=3", "--stripe-unit=64K"], "mirror_count", 3),
+                (["--stripe-count=1"], "stripe_count", 1))):
+            os.fsync(writer.fileno())
+            identity = get_identity(path)
+            assert cluster.run_json_command("migrate", path, *flags)["migrated_file_count"] == 1
+            assert cluster.run_json_command("striping", "show", path)[key] == value
+            assert get_identity(path) == identity
+            for offset in range(index, 16 * MIB, MIB):  # Small calls use staging buffers.
+                os.pwrite(writer.fileno(), b"written", offset)
+                expected[offset:offset + 7] = b"written"
+            offset = 17 * MIB + index
+            mapping[offset:offset + 6] = expected[offset:offset + 6] = b"mapped"
+            mapping.flush()
+            actual = os.pread(reader.fileno(), len(expected), 0)
+            assert_same_bytes(actual, bytes(expected), "file")
+    with open(cluster.mount().path / "file", "rb") as file:
+        assert os.lseek(file.fileno(), 0, os.SEEK_HOLE) == 20 * MIB
+    assert_same_bytes(cluster.start_client().read_file("/file"), bytes(expected), "file")
+    wait_until_fsck_passes(cluster)
+    path.unlink()
+    cluster.wait_for_status(
+        lambda status: all(server["used_bytes"] == 0 for server in status["data_servers"]),
+        "all forms of the file are deleted")
+
+
+def test_tree_is_compressed_within_a_full_quota(start_cluster):
+    cluster = start_cluster(metadata_servers=1)
+    root = cluster.mount().path / "tree"
+    cluster.run_command("mkdir", "/tree", "--compression=never")
+    (root / "inner").mkdir()
+    data = b"".join(index.to_bytes(8, "little") for index in range(MIB // 2))
+    for name in ("first", "inner/second"):
+        (root / name).write_bytes(data)
+    (root / "empty").touch()
+    os.link(root / "first", root / "link")
+    (root / "symlink").symlink_to("first")
+    cluster.run_command("quota", "set", "--directory", "/tree", "--bytes", 2 * len(data) + MIB)
+
+    result = cluster.run_json_command("migrate", "-r", "/tree", "--compression=always", "--wait")
+    assert (result["migrated_file_count"], result["migrated_bytes"]) == (3, 2 * len(data))
+    result = cluster.run_json_command("migrate", "-r", "/tree", "--compression=always")
+    assert (result["migrated_file_count"], result["unchanged_file_count"]) == (0, 3)
+    assert_same_bytes((root / "link").read_bytes(), data, "file")
+    stored_bytes = cluster.run_json_command("stat", "--stored", "/tree/link")["stored_bytes"]
+    assert stored_bytes < len(data) / 2
+
+
+def test_refusals_name_the_cause_and_change_nothing(start_cluster):
+    cluster = start_cluster(metadata_servers=1, data_servers=3, capacity="64MiB")
+    client = cluster.start_client()
+    data = generate_bytes(40 * MIB)
+    client.write_file("/file", data)
+    assert "migrate requires --stripe-unit" in get_error(cluster, "/file")
+    assert "use -r" in get_error(cluster, "/", "--mirrors=3")
+    assert "/missing" in get_error(cluster, "/missing", "--mirrors=3")
+    assert "failure domains" in get_error(cluster, "/file", "--mirrors=4")
+    assert "1 of 1 files were not migrated" in get_error(cluster, "/file", "--mirrors=3")
+    assert cluster.run_json_command("layout", "/file")["mirror_count"] == 2
+    assert_same_bytes(client.read_file("/file"), data, "file")
+    wait_until_fsck_passes(cluster)
+
+
+def test_restore_finds_the_data_of_migrated_files(start_cluster):
+    cluster = start_cluster(metadata_servers=1)
+    client = cluster.start_client()
+    data = {name: generate_bytes(3 * MIB) for name in ("/earlier", "/later")}
+    for name, content in data.items():
+        client.write_file(name, content)
+    cluster.run_command("migrate", "/earlier", "--mirrors=3")
+    backup_path = take_backup(cluster)
+    cluster.run_command("migrate", "/later", "--stripe-count=2")
+    wait_until(lambda: cluster.get_disk_usage(*cluster.list_nodes("ds")) < 20 * MIB,
+               "the old forms are deleted")
+    restore_backup(cluster, backup_path)
+    cluster.start_nodes(cluster.list_nodes("ds"))
+    finish_restore(cluster)
+
+    client = cluster.start_client("restored")
+    assert_same_bytes(client.read_file("/earlier"), data["/earlier"], "file")
+    lost_files = cluster.run_json_command("lost-found", "list")["files"]
+    copy, = (entry for entry in lost_files if entry["cause"] == "unknown")
+    cluster.run_command("lost-found", "recover", copy["id"], "/recovered")
+    cluster.run_command("accept-loss", "/recovered")
+    assert_same_bytes(client.read_file("/recovered"), data["/later"], "file")
