@@ -10,12 +10,12 @@
 
 namespace leasefs::admin {
 
-// Holds no lease. Thread-safe. The Context must outlive it.
 // The id under which the data servers know a file.
 inline FileId get_storage_id(const pb::Attributes& attributes) {
   return attributes.storage_id() != 0 ? attributes.storage_id() : attributes.file_id();
 }
 
+// Holds no lease. Thread-safe. The Context must outlive it.
 class AdminClient {
  public:
   explicit AdminClient(client::Context& context);
