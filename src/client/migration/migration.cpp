@@ -13,8 +13,8 @@ constexpr Duration kMaxFinalPassDuration = 1s;
 constexpr Duration kLoadPollInterval = 250ms;
 // After a pause that has not sufficed, writers get this time before the next one.
 constexpr Duration kRecallInterval = 8s;
-constexpr Duration kFirstRetryDelay = 20ms;
-constexpr Duration kMaxRetryDelay = 1s;
+constexpr Duration kFirstPassDelay = 20ms;
+constexpr Duration kMaxPassDelay = 1s;
 // Each restart follows a truncate, another migration, or the end of the lease.
 constexpr int kMaxAttemptCount = 5;
 
@@ -114,7 +114,7 @@ class Migration {
   }
 
   Task<Status> run_passes(FileCopier& copier) {
-    Backoff backoff(runtime_, kFirstRetryDelay, kMaxRetryDelay);
+    Backoff backoff(runtime_, kFirstPassDelay, kMaxPassDelay);
     LocalTime next_recall_time = runtime_.get_time();
     while (true) {
       const LocalTime start_time = runtime_.get_time();
