@@ -4,8 +4,6 @@
 #include <cmath>
 
 #include "data/copy/peer.pb.h"
-#include "metadata/state/full_set.h"
-#include "protocol/placement.h"
 
 namespace leasefs::simulation {
 namespace {
@@ -25,12 +23,6 @@ std::vector<Machine*> list_pointers(const std::vector<std::unique_ptr<T>>& machi
   return pointers;
 }
 
-bool has_failing_disk(DataMachine& machine) {
-  return std::ranges::any_of(machine.list_disks(), [](SimulatedDisk* disk) {
-    return disk->get_options().error_probability > 0;
-  });
-}
-
 }  // namespace
 
 FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, FaultOptions options)
@@ -43,8 +35,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, FaultOptions 
     unreliable_machines_.push_back(&draw_data_machine());
   }
   cluster.get_network().add_send_observer(std::bind_front(&FaultInjector::check_trigger, this));
-  cluster.get_monitor().observe_layouts(
-      [this](const pb::Layout& layout) { opened_file_ids_.insert(layout.file_id()); });
+  cluster.get_monitor().observe_layouts(std::bind_front(&FaultInjector::check_layout, this));
   cluster.get_simulator().set_fault_point_observer(
       std::bind_front(&FaultInjector::check_fault_point, this));
 #define FAULT(name)             \
@@ -93,6 +84,8 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, FaultOptions 
   if (cluster.get_options().erasure_coding) {
     all_faults.insert(all_faults.end(), 2, FAULT(crash_two_data_servers));
     all_faults.insert(all_faults.end(), 2, FAULT(wipe_two_disks));
+    all_faults.insert(all_faults.end(), 2, FAULT(restore_two_old_disks));
+    all_faults.insert(all_faults.end(), 2, FAULT(fail_two_disks));
   }
 #undef FAULT
   const double probability = random_.draw_value({0.1, 0.3, 1.0});
@@ -169,49 +162,6 @@ DataMachine& FaultInjector::draw_unreliable_machine() {
   return *random_.draw_element(unreliable_machines_);
 }
 
-Task<bool> FaultInjector::may_destroy_data(const DataMachine& machine) {
-  if (!cluster_.get_options().erasure_coding || &machine == unreliable_machines_.front()) {
-    co_return true;
-  }
-  const auto servers = co_await cluster_.call_as_operator<pb::GetServers>({}, 1s);
-  if (!servers) co_return false;
-  const auto is_reliable = [&](const ReplicaPlacement& replica) {
-    const auto server =
-        std::ranges::find(servers->servers(), replica.server_id, &pb::ServerAddress::server_id);
-    return replica.is_in_sync() &&
-           std::ranges::count(unreliable_machines_, server->name(), &Machine::get_name) == 0;
-  };
-  for (const FileId file_id : std::set(opened_file_ids_)) {
-    pb::DescribeLayout::Request request;
-    request.mutable_location()->set_base_id(file_id);
-    const auto layout = co_await cluster_.call_as_operator<pb::DescribeLayout>(request, 1s);
-    if (has_error(layout, ErrorCode::kNotFound) || has_error(layout, ErrorCode::kStaleFile)) {
-      opened_file_ids_.erase(file_id);
-      continue;
-    }
-    if (!layout) co_return false;
-    const Placement placement = decode_placement(layout->placement()).value();
-    for (const StripePlacement& stripe : placement.stripes) {
-      if (!metadata::has_enough_sources(placement.scheme, stripe.replicas, is_reliable)) {
-        co_return false;
-      }
-    }
-  }
-  cluster_.get_report().increment_counter("losses of a further shard");
-  co_return true;
-}
-
-Task<bool> FaultInjector::may_fail_disk(const DataMachine& machine) {
-  if (!cluster_.get_options().erasure_coding) co_return true;
-  const auto other = std::ranges::find_if(unreliable_machines_, [&](DataMachine* candidate) {
-    return candidate != &machine && has_failing_disk(*candidate);
-  });
-  if (other == unreliable_machines_.end()) co_return true;
-  const DataMachine& further = &machine == unreliable_machines_.front() ? **other : machine;
-  if (!co_await may_destroy_data(further)) co_return false;
-  co_return other_fault_count_ == 0;
-}
-
 SimulatedDisk& FaultInjector::draw_disk(DataMachine& machine) {
   const std::vector<SimulatedDisk*> disks = machine.list_disks();
   return disks.size() == 1 ? *disks.front() : *random_.draw_element(disks);
@@ -220,11 +170,7 @@ SimulatedDisk& FaultInjector::draw_disk(DataMachine& machine) {
 Task<> FaultInjector::run_fault(Fault fault) {
   cluster_.get_report().increment_counter(fmt::format("fault {}", fault.name));
   spdlog::info("FAULT {} starts", fault.name);
-  const bool injects_disk_errors = fault.inject == &FaultInjector::swap_disk ||
-                                   fault.inject == &FaultInjector::fail_disk_operations;
-  if (!injects_disk_errors) ++other_fault_count_;
   co_await (this->*fault.inject)();
-  if (!injects_disk_errors) --other_fault_count_;
   spdlog::info("FAULT {} ends", fault.name);
 }
 
@@ -353,21 +299,6 @@ Task<> FaultInjector::crash_data_server() {
   return crash_machines({&draw_data_machine()});
 }
 
-Task<> FaultInjector::crash_two_data_servers() {
-  return crash_machines({&draw_data_machine(), &draw_data_machine()});
-}
-
-Task<> FaultInjector::wipe_two_disks() {
-  DataMachine& first = *unreliable_machines_.front();
-  DataMachine& last = *unreliable_machines_.back();
-  if (!co_await may_destroy_data(last)) co_return;
-  for (DataMachine* machine : {&first, &last}) {
-    machine->crash_process(draw_crash_kind());
-    machine->wipe_disks();
-  }
-  co_await crash_machines({&first, &last});
-}
-
 Task<> FaultInjector::restart_data_server() {
   DataMachine& machine = draw_data_machine();
   machine.begin_shutdown();
@@ -420,7 +351,10 @@ Task<> FaultInjector::fill_disk() {
 }
 
 Task<> FaultInjector::fail_disk_operations() {
-  DataMachine& machine = draw_unreliable_machine();
+  return fail_disk_of_machine(draw_unreliable_machine());
+}
+
+Task<> FaultInjector::fail_disk_of_machine(DataMachine& machine) {
   SimulatedDisk& disk = draw_disk(machine);
   if (!co_await may_fail_disk(machine)) co_return;
   spdlog::info("the disk of {} returns errors", machine.get_name());

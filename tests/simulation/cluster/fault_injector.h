@@ -50,9 +50,12 @@ class FaultInjector {
   // unreliable machine lose data only while the reliable ones have enough shards of every stripe.
   Task<bool> may_destroy_data(const DataMachine& machine);
   // A shard with I/O errors is unreadable, so errors on a second machine count as a further loss.
-  // They also require that no other fault is running: it can keep an uncommitted batch from a
-  // reliable shard, which the placement lists as in sync until it is retired for the commit.
+  // They may overlap any other fault.
   Task<bool> may_fail_disk(const DataMachine& machine);
+  // If `layout` lets a client commit without enough reliable shards, a further shard has failed.
+  // The errors then end on all machines but one.
+  void check_layout(const pb::Layout& layout);
+  [[nodiscard]] bool has_enough_reliable_shards(const pb::Placement& message) const;
   SimulatedDisk& draw_disk(DataMachine& machine);
   Task<> run_fault(Fault fault);
   Task<> sleep_for_fault_duration();
@@ -62,6 +65,7 @@ class FaultInjector {
   CrashKind draw_crash_kind();
 
   Task<> crash_machines(std::vector<Machine*> machines);
+  Task<> fail_disk_of_machine(DataMachine& machine);
   Task<> pause_machine(Machine& machine);
   Task<> isolate_machine(Machine& machine);
   Task<> block_paths(Machine& machine, std::vector<Machine*> peers);
@@ -82,6 +86,8 @@ class FaultInjector {
   Task<> crash_data_server();
   Task<> crash_two_data_servers();
   Task<> wipe_two_disks();
+  Task<> restore_two_old_disks();
+  Task<> fail_two_disks();
   Task<> restart_data_server();
   Task<> pause_data_server();
   Task<> isolate_data_server();
@@ -120,7 +126,8 @@ class FaultInjector {
   std::map<std::string, uint64_t> fault_point_counts_;
   std::vector<const Node*> preferred_nodes_;
   std::vector<Fault> faults_;
-  size_t other_fault_count_ = 0;  // Running faults that inject no disk errors.
+  std::set<ServerId> unreliable_server_ids_;
+  uint64_t degraded_layout_count_ = 0;  // Those without enough reliable shards.
   TaskScope scope_;
 };
 
