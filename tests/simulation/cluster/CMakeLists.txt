@@ -19,4 +19,7 @@ math(EXPR coded_seeds_per_core "${seeds_per_core} / 5")
 add_test(NAME simulated_cluster_with_shards
          COMMAND chrt --idle 0 $<TARGET_FILE:leasefs_simulate> --erasure-coding
                  --count-per-job ${coded_seeds_per_core})
-set_tests_properties(simulated_cluster simulated_cluster_with_shards PROPERTIES LABELS exhaustive)
+add_test(NAME simulated_cluster_with_migrations
+         COMMAND chrt --idle 0 $<TARGET_FILE:leasefs_simulate> --migrations --count-per-job 4)
+set_tests_properties(simulated_cluster simulated_cluster_with_shards simulated_cluster_with_migrations
+                     PROPERTIES LABELS exhaustive)
