@@ -79,4 +79,9 @@ The processors are full throughout, so the 15 minutes need less work, not anothe
 | --- | --- |
 | `MPI_File_set_atomicity` with ompio | Its collective preallocation skips a step on a rank that reads the size late. The test avoids that call. |
 | `metadata restore` did not end within 600 s, under the sanitizers | Unknown. 827 runs of `metadata backup` on two cores did not hang. |
-| Seed 763 with shards | The injector made three of four shards unreadable. It now fails a second disk only while no other fault runs, which also omits some cases that are within the promise. |
+| Seed 763 with shards | The injector made three of four shards unreadable. Its errors now end before they become a third failure. |
+| A commit waited for 20 minutes after restarts during a merge | A livelock: a stalled merge postponed all merges of its file, and the unreachable source took every turn. The delay now belongs to the source. |
+| An emptied etcd member formed a quorum with a lagging one | The lagging one had been killed before it had a log, and `etcd init` made a new cluster of both. That is now refused. |
+| A file left an unreachable rack in two epochs | The rule for slow servers judged one server 40 ms before the clients reported the rack. It now waits for them. |
+
+The last three failed in one run, and each was a defect of the product. A run of 03c26e86 took 1,443 s with cold sanitizer and lint caches.
