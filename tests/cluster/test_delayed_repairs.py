@@ -79,6 +79,10 @@ def test_move_target_in_maintenance_delays_no_repair(
     if is_in_maintenance:
         cluster.run_command("maintenance", "ds2", "--duration", "1h")
     cluster.stop_node("ds2")
-    assert cluster.get_status()["degraded_stripe_count"] == 0
+    for stripe in cluster.run_json_command("layout", "/file0")["stripes"]:
+        states = dict(zip(stripe["servers"], stripe["states"]))
+        assert states["ds0"] == states["ds1"] == "in_sync"
+    # The status also counts the stripes of a disk that is too busy to be verified within 0.5 s.
+    wait_until(lambda: cluster.get_status()["degraded_stripe_count"] == 0, "no stripe is degraded")
     cluster.kill_nodes("ds1")
     wait_for_repair(files)

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/memory_reserve.h"
+
 namespace leasefs::client {
 namespace {
 
@@ -34,7 +36,10 @@ void OwnWrites::finish_write(Change change, std::span<const WritePiece> pieces) 
       change.number == change_count_ && change.version == version_ && layout_.is_only_writer();
   for (const WritePiece& piece : pieces) {
     const uint64_t size = piece.bytes.size();
-    if (is_newest && size <= copy_allowance_) {
+    const auto reservation = is_newest && size <= copy_allowance_
+                                 ? MemoryReservation::try_create_optional(3 * size)
+                                 : std::nullopt;
+    if (reservation) {
       cache_.store_bytes(get_key(), piece);
     } else if (size > 0) {
       cache_.erase_extents(get_key(), {piece.offset, piece.offset + size});

@@ -180,7 +180,9 @@ TEST_F(MigrationScenario, LossReportAfterTheMigrationHidesOnlyOlderBytes) {
 
 TEST_F(MigrationScenario, RewriteMustStillReachTheEndOfAbortedBatches) {
   commit_writes({{0, "aaaa"}});
-  add_expired_writer({{0, "xxxxxxxx"}}).machine.crash_process();
+  Client& writer = add_expired_writer({{0, "xxxxxxxx"}});
+  writer.file.reset();  // A file must not outlive its process.
+  writer.machine.crash_process();
   ASSERT_THAT(run_task(migrate_file(connect_client())), is_ok());
   commit_writes({{0, "bbbbbb"}});
   EXPECT_TRUE(fetch_checked_attributes().may_be_incomplete());
