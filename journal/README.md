@@ -43,6 +43,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [metadata-journal](metadata-journal.md) | Election by appending to the log; standbys take the snapshots | An outage of 1.05 s, where etcd's leases need 2 s |
 | [metadata-state-machine](metadata-state-machine.md) | Records hold effects, and a snapshot is a list of records | One decoder; policy is no part of the format |
 | [leader-lease-under-load](leader-lease-under-load.md) | A slow read extends the leader's time; heartbeats have their own queue | No takeover when an etcd member hangs, from 3 to 4 in nine |
+| [metadata-on-disk](metadata-on-disk.md) | A version with RocksDB, which is not in the product | 50 million files; slower requests |
 | [metadata-scale](metadata-scale.md) | An index of exclusive ranges | 16,000 exclusive grants in 1.6 s, from 60 |
 | [renewal-cost](renewal-cost.md) | RENEW prefetches its layouts | Half of the handler's time |
 | [metadata-restore](metadata-restore.md) | A restore number, and moved replicas join as retired | Four ways to lose or mix data are closed |

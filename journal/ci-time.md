@@ -85,3 +85,9 @@ The processors are full throughout, so the 15 minutes need less work, not anothe
 | A file left an unreachable rack in two epochs | The rule for slow servers judged one server 40 ms before the clients reported the rack. It now waits for them. |
 
 The last three failed in one run, and each was a defect of the product. A run of 03c26e86 took 1,443 s with cold sanitizer and lint caches.
+
+| Failure at db29e58c | Cause |
+| --- | --- |
+| The library aborted near a memory limit | [An allocation without a reservation](bugs/library-at-memory-limit.md#the-copy-of-a-clients-own-writes). Fixed |
+| A use after free in a migration scenario | The test kept a file beyond its simulated process |
+| One degraded stripe after a copy's target had stopped | Probably a disk that was not verified within 0.5 s, which the status counts. Not reproduced. The test now checks the replicas' states at once, and waits for the count. |

@@ -67,3 +67,8 @@ In `tests/unit/api/`. Find 1: `test_small_transfer_succeeds_under_a_high_address
 
 For the abort, and no longer expected failures: `test_write_at_a_memory_limit_does_not_abort`,
 `test_transfers_near_a_memory_limit_succeed_or_return_enomem` and `test_close_with_an_exhausted_heap_does_not_abort`, which now requires success. Their README row is fixed.
+
+## The copy of a client's own writes
+
+After a read, a client that is a file's only writer copies its writes, in order to read them without a commit. That copy had no reservation, and 20 of 271 runs of
+`transfer_concurrently_near_memory_limit` aborted there on a busy machine. It is now optional, like read-ahead, and none of 530 runs aborted.
