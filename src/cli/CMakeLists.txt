@@ -3,7 +3,7 @@ find_package(nlohmann_json REQUIRED)
 find_package(prometheus-cpp REQUIRED)
 
 leasefs_add_component(cli leasefs_bench leasefs_cluster leasefs_data leasefs_fuse leasefs_metadata
-  CLI11::CLI11 nlohmann_json::nlohmann_json prometheus-cpp::pull)
+  leasefs_key_value CLI11::CLI11 nlohmann_json::nlohmann_json prometheus-cpp::pull)
 
 add_executable(leasefs_program main.cpp)
 set_target_properties(leasefs_program PROPERTIES OUTPUT_NAME leasefs)

@@ -42,10 +42,15 @@ class ArchiveCommand {
  private:
   // Succeeds when a new file is needed.
   Status archive_to_new_file(ArchiveDirectory& directory) {
-    journal::BackupReader reader(store_.get_store());
+    BackupWriter writer = directory.create_writer();
+    Status write_status;
+    const auto owned_reader = store_.create_reader(
+        [&](std::string page) { return write_status = writer.write_page(std::move(page)); });
+    journal::BackupReader& reader = *owned_reader;
     Result<journal::Backup> backup = store_.read_last_index().and_then([&](uint64_t last_index) {
       return store_.get_runtime().run_task(reader.read_backup(last_index));
     });
+    RETURN_IF_ERROR(write_status);
     const auto settings = backup.and_then(metadata::read_settings);
     if (!settings) {
       report_outage(settings.error());
@@ -59,7 +64,7 @@ class ArchiveCommand {
       }
       return {};
     }
-    RETURN_IF_ERROR(directory.start_file(std::move(*backup), settings->cluster_id(),
+    RETURN_IF_ERROR(directory.start_file(writer, std::move(*backup), settings->cluster_id(),
                                          settings->restore().number()));
     while (!directory.is_file_full()) {
       record_backup_time_if_due();

@@ -7,14 +7,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <cstring>
-
-#include "journal/format.h"
-
 namespace leasefs::cli {
 namespace {
 
-constexpr std::string_view kArchiveMagic = "LFSARCH1";
 constexpr std::string_view kArchiveExtension = ".archive";
 constexpr uint64_t kMinIncrementBytesPerFile = 64 * kMiB;
 // Far below the 2 GiB that the records of one backup can have.
@@ -59,40 +54,6 @@ Result<std::vector<ArchiveName>> list_archive_names(const std::filesystem::path&
   return names;
 }
 
-Result<std::string> encode_archive_frame(journal::Backup backup) {
-  ASSIGN_OR_RETURN(std::string bytes, journal::encode_backup(std::move(backup)));
-  const uint64_t size = bytes.size();
-  return std::move(bytes.insert(0, reinterpret_cast<const char*>(&size), sizeof(size)));
-}
-
-// Fails with kNotFound if `bytes` end within the frame.
-Result<journal::Backup> take_archive_frame(std::string_view& bytes) {
-  uint64_t size = 0;
-  if (bytes.size() >= sizeof(size)) std::memcpy(&size, bytes.data(), sizeof(size));
-  if (bytes.size() < sizeof(size) || size > bytes.size() - sizeof(size)) {
-    return make_error(ErrorCode::kNotFound, "data is truncated");
-  }
-  ASSIGN_OR_RETURN(auto frame, journal::decode_backup(bytes.substr(sizeof(size), size)));
-  bytes.remove_prefix(sizeof(size) + size);
-  return frame;
-}
-
-// A crash can tear the last frame. Any prefix of the frames is a consistent backup.
-Result<journal::Backup> decode_archive(std::string_view bytes, const std::filesystem::path& path) {
-  bytes.remove_prefix(kArchiveMagic.size());
-  ASSIGN_OR_RETURN(journal::Backup backup, take_archive_frame(bytes));
-  while (!bytes.empty()) {
-    Result<journal::Backup> increment = take_archive_frame(bytes);
-    if (!increment) {
-      spdlog::warn("the last {} bytes of {}, after journal entry {}, are unusable: {}",
-                   bytes.size(), path.string(), backup.index(), increment.error().message);
-      break;
-    }
-    backup.MergeFrom(*increment);
-  }
-  return backup;
-}
-
 }  // namespace
 
 Result<ArchiveDirectory> ArchiveDirectory::open_directory(const std::filesystem::path& path) {
@@ -100,16 +61,17 @@ Result<ArchiveDirectory> ArchiveDirectory::open_directory(const std::filesystem:
   ASSIGN_OR_RETURN(system::FileLock lock, system::FileLock::try_acquire(path / "lock"));
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(path, error)) {
-    // system::replace_file() leaves NAME.PID.tmp if it is interrupted.
-    if (entry.path().extension() == ".tmp" && parse_archive_name(entry.path().stem().stem())) {
+    // Earlier releases named their temporary files NAME.PID.tmp.
+    if (admin::is_temporary_name(entry.path().filename()) ||
+        (entry.path().extension() == ".tmp" && parse_archive_name(entry.path().stem().stem()))) {
       std::filesystem::remove(entry.path(), error);
     }
   }
   return ArchiveDirectory(path, std::move(lock));
 }
 
-Status ArchiveDirectory::start_file(journal::Backup backup, uint64_t cluster_id,
-                                    uint32_t restore_number) {
+Status ArchiveDirectory::start_file(BackupWriter& writer, journal::Backup backup,
+                                    uint64_t cluster_id, uint32_t restore_number) {
   ASSIGN_OR_RETURN(std::vector<ArchiveName> names, list_archive_names(path_));
   if (!names.empty() && names.back().cluster_id != cluster_id) {
     return make_error(ErrorCode::kNotPermitted,
@@ -119,10 +81,10 @@ Status ArchiveDirectory::start_file(journal::Backup backup, uint64_t cluster_id,
   }
   const ArchiveName name{names.empty() ? 1 : names.back().sequence_number + 1, cluster_id,
                          restore_number, backup.index()};
-  ASSIGN_OR_RETURN(std::string bytes, encode_archive_frame(std::move(backup)));
+  RETURN_IF_ERROR(writer.finish_file(std::move(backup), /*is_extensible=*/true));
   file_path_ = path_ / name.format_name();
-  RETURN_IF_ERROR(system::replace_file(file_path_, bytes.insert(0, kArchiveMagic)));
-  backup_bytes_ = bytes.size();
+  RETURN_IF_ERROR(rename_durably(get_incoming_path(), file_path_));
+  backup_bytes_ = writer.get_size();
   increment_bytes_ = 0;
   spdlog::info("archiving the journal in {}", file_path_.string());
 
@@ -146,7 +108,7 @@ Status ArchiveDirectory::append_increment(journal::Backup increment) {
     if (futimens(file.get_number(), nullptr) == 0) return {};
     return make_system_error(errno, file_path_.string());
   }
-  ASSIGN_OR_RETURN(const std::string frame, encode_archive_frame(std::move(increment)));
+  ASSIGN_OR_RETURN(const std::string frame, encode_backup_frame(std::move(increment)));
   for (std::string_view bytes = frame; !bytes.empty();) {
     const ssize_t length = write(file.get_number(), bytes.data(), bytes.size());
     if (length < 0) return make_system_error(errno, file_path_.string());
@@ -162,7 +124,7 @@ bool ArchiveDirectory::is_file_full() const {
          std::clamp(backup_bytes_, kMinIncrementBytesPerFile, kMaxIncrementBytesPerFile);
 }
 
-Result<journal::Backup> load_backup(std::filesystem::path path) {
+Result<journal::Backup> load_backup(std::filesystem::path path, const PageSink& write_page) {
   if (std::error_code error; std::filesystem::is_directory(path, error)) {
     ASSIGN_OR_RETURN(const std::vector<ArchiveName> names, list_archive_names(path));
     if (names.empty()) {
@@ -180,12 +142,7 @@ Result<journal::Backup> load_backup(std::filesystem::path path) {
                    (path.parent_path() / earlier->format_name()).string());
     }
   }
-  ASSIGN_OR_RETURN(const std::string bytes, system::read_file(path));
-  Result<journal::Backup> backup = bytes.starts_with(kArchiveMagic) ? decode_archive(bytes, path)
-                                                                    : journal::decode_backup(bytes);
-  if (backup) return backup;
-  return make_error(backup.error().code, "{} is not a usable backup: {}", path.string(),
-                    backup.error().message);
+  return read_backup_file(path, write_page);
 }
 
 }  // namespace leasefs::cli

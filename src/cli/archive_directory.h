@@ -2,7 +2,7 @@
 // records, and can be restored by itself. docs/design/formats.md has the format.
 #pragma once
 
-#include "journal/entry.pb.h"
+#include "cli/backup_file.h"
 #include "system/files.h"
 
 namespace leasefs::cli {
@@ -12,9 +12,12 @@ class ArchiveDirectory {
   // Creates the directory if necessary. Fails if another process archives into it.
   static Result<ArchiveDirectory> open_directory(const std::filesystem::path& path);
 
+  // Returns the writer of the next file, for its pages.
+  [[nodiscard]] BackupWriter create_writer() const { return BackupWriter(get_incoming_path()); }
   // Starts a file with `backup`. Then removes the files that both it and its predecessor supersede,
   // which are never those from before a restore. Fails if the directory is another cluster's.
-  Status start_file(journal::Backup backup, uint64_t cluster_id, uint32_t restore_number);
+  Status start_file(BackupWriter& writer, journal::Backup backup, uint64_t cluster_id,
+                    uint32_t restore_number);
   // Durably appends the records of `increment`. Without records, it only updates the file's time.
   Status append_increment(journal::Backup increment);
   // True once the records outweigh the backup, so that a new file is due.
@@ -24,6 +27,8 @@ class ArchiveDirectory {
   ArchiveDirectory(std::filesystem::path path, system::FileLock lock)
       : path_(std::move(path)), lock_(std::move(lock)) {}
 
+  [[nodiscard]] std::filesystem::path get_incoming_path() const { return path_ / "incoming"; }
+
   std::filesystem::path path_;
   system::FileLock lock_;
   std::filesystem::path file_path_;
@@ -32,6 +37,6 @@ class ArchiveDirectory {
 };
 
 // `path` is a backup file, a file of an archive, or an archive directory, for its last file.
-Result<journal::Backup> load_backup(std::filesystem::path path);
+Result<journal::Backup> load_backup(std::filesystem::path path, const PageSink& write_page);
 
 }  // namespace leasefs::cli

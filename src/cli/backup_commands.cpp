@@ -1,11 +1,8 @@
 // `leasefs metadata backup`, `restore` and `forget`.
-#include <sys/stat.h>
-
 #include <thread>
 
-#include "admin/local_destination.h"
 #include "cli/archive_directory.h"
-#include "cli/metadata_store.h"
+#include "cli/checkpoint_restore.h"
 #include "cli/output.h"
 #include "journal/backup.h"
 #include "journal/format.h"
@@ -40,34 +37,47 @@ class BackupCommand {
   Status save_backup() {
     RETURN_IF_ERROR(store_.connect());
     const int64_t start_time_ns = store_.get_runtime().get_wall_time_ns();
-    ASSIGN_OR_RETURN(const journal::Backup backup, store_.read_backup());
-    ASSIGN_OR_RETURN(std::string bytes, journal::encode_backup(backup));
-    ASSIGN_OR_RETURN(const auto file, admin::LocalDestination::open(path_, S_IRUSR | S_IWUSR));
-    std::FILE* const output = file->is_stream() ? stderr : stdout;
-    RETURN_IF_ERROR(file->write_bytes(bytes));
-    RETURN_IF_ERROR(file->save_content());
-    RETURN_IF_ERROR(file->commit());
+    BackupWriter writer(path_);
+    ASSIGN_OR_RETURN(const journal::Backup backup,
+                     store_.read_backup(std::bind_front(&BackupWriter::write_page, &writer)));
+    RETURN_IF_ERROR(writer.finish_file(backup, /*is_extensible=*/false));
     store_.record_backup_time(start_time_ns);
-    print_result("Saved", backup, bytes.size(), output);
+    print_result("Saved", backup, writer.get_size(), writer.is_stream() ? stderr : stdout);
     return {};
   }
 
   Status restore_backup() {
-    ASSIGN_OR_RETURN(const journal::Backup backup, load_backup(path_));
-    ASSIGN_OR_RETURN(const auto settings, metadata::read_settings(backup));
     RETURN_IF_ERROR(store_.connect());
+    CheckpointRestore checkpoint(store_.get_settings());
+    ASSIGN_OR_RETURN(
+        const journal::Backup backup,
+        load_backup(path_, std::bind_front(&CheckpointRestore::write_page, &checkpoint)));
+    ASSIGN_OR_RETURN(const auto settings, metadata::read_settings(backup));
     ASSIGN_OR_RETURN(const uint64_t last_index, store_.read_last_index());
     RealRuntime& runtime = store_.get_runtime();
     pb::RestoreIdentity restore;
     restore.set_number(restore_number_ != 0 ? restore_number_ : choose_restore_number(settings));
     restore.set_id(runtime.generate_random() / 2);  // Each attempt to finish it adds 1.
-    ASSIGN_OR_RETURN(std::string state,
-                     metadata::prepare_restored_state(backup, restore, runtime.get_wall_time_ns()));
+    const bool has_checkpoint = backup.state().starts_with(metadata::kImagePrefix);
+    std::string state;
+    if (has_checkpoint) {
+      RETURN_IF_ERROR(checkpoint.prepare_state(backup, restore, runtime.get_wall_time_ns()));
+    } else {
+      ASSIGN_OR_RETURN(
+          state, metadata::prepare_restored_state(backup, restore, runtime.get_wall_time_ns()));
+    }
     if (last_index != 0) RETURN_IF_ERROR(check_replaceable(last_index));
-    const size_t size = state.size();
-    RETURN_IF_ERROR(runtime.run_task(store_.get_store().erase_all()));
-    RETURN_IF_ERROR(runtime.run_task(journal::initialize_store(
-        store_.get_store(), choose_restored_term(backup, runtime), std::move(state))));
+    etcd::Store& store = store_.get_store();
+    RETURN_IF_ERROR(runtime.run_task(store.erase_all()));
+    const uint64_t term = choose_restored_term(backup, runtime);
+    if (has_checkpoint) {
+      ASSIGN_OR_RETURN(const uint64_t journal_id, runtime.run_task(store.read_journal_id()));
+      ASSIGN_OR_RETURN(
+          state, checkpoint.install_state({.index = 1, .term = term, .journal_id = journal_id},
+                                          runtime.generate_random()));
+    }
+    const size_t size = has_checkpoint ? checkpoint.get_namespace_bytes() : state.size();
+    RETURN_IF_ERROR(runtime.run_task(journal::initialize_store(store, term, std::move(state))));
     print_result("Restored", backup, size);
     if (!is_json_) {
       fmt::print("Start all servers, and then run `leasefs metadata finish-restore`\n");

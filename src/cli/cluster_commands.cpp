@@ -56,6 +56,11 @@ void add_shape_options(CLI::App& up, cluster::ClusterShape& shape) {
   add_node_option(up, "mirrors", metadata, parse_size, "See metadata-server");
   add_node_option(up, "stripe_unit", metadata, parse_size, "See metadata-server");
   add_node_option(up, "snapshot_entries", metadata, parse_size, "See metadata-server");
+  add_node_option(up, "cache_size", metadata, parse_size, "See metadata-server");
+  add_node_option(up, "max_snapshot_size", metadata, parse_size, "See metadata-server");
+  up.add_flag_callback(
+      "--metadata-on-disk", [&metadata] { metadata["data_dir"] = "data"; },
+      "Give the metadata servers a data_dir");
   add_node_option(up, "capacity", shape.data_settings, parse_size, "Capacity of each data server");
   add_node_option(up, "io_threads", shape.data_settings, parse_size, "See data-server");
   up.add_option_function<bool>(

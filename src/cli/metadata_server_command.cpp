@@ -1,6 +1,7 @@
 // `leasefs metadata-server`.
 #include "cli/metadata_settings.h"
 #include "etcd/store/store.h"
+#include "key_value/rocksdb_store.h"
 #include "system/forked_computation.h"
 #include "system/users.h"
 
@@ -17,6 +18,12 @@ class MetadataServerCommand {
     RETURN_IF_ERROR(settings_.load_values());
     ASSIGN_OR_RETURN(metadata::MetadataServerOptions options, metadata_.build_options());
     ASSIGN_OR_RETURN(auto process, ServerProcess::create(metadata_.server));
+    if (!metadata_.data_directory.empty()) {
+      ASSIGN_OR_RETURN(auto lock, metadata_.lock_data_directory());
+      directory_lock_.emplace(std::move(lock));
+      ASSIGN_OR_RETURN(options.disk, key_value::open_rocksdb(metadata_.get_checkpoint_path(),
+                                                             metadata_.get_block_cache_bytes()));
+    }
     ASSIGN_OR_RETURN(etcd::TlsCredentials credentials, etcd::issue_credentials(process->get_key()));
     etcd::EtcdClient client(process->get_runtime(), metadata_.etcd_endpoints, credentials);
     etcd::Store store(client);
@@ -35,6 +42,7 @@ class MetadataServerCommand {
  private:
   Settings settings_;
   MetadataSettings metadata_;
+  std::optional<system::FileLock> directory_lock_;
 };
 
 }  // namespace

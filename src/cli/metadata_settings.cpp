@@ -14,6 +14,9 @@ constexpr uint64_t kMaxSnapshotEntryCount = 1'000'000;
 constexpr Duration kMinLease = 1s;
 constexpr Duration kMinFailureTimeout = 500ms;
 constexpr Duration kMaxTimeout = 1h;
+constexpr uint64_t kMinCacheBytes = kMiB;
+constexpr uint64_t kMaxCacheBytes = 64 * kGiB;
+constexpr uint64_t kBytesPerCachedInode = kKiB;
 
 Status check_timeout(std::string_view key, Duration value, Duration minimum) {
   if (value >= minimum && value <= kMaxTimeout) return {};
@@ -42,6 +45,14 @@ void MetadataSettings::add_to(Settings& settings) {
                        "Time that a drain or rebalance waits for the writers of a file to close");
   settings.add_setting("snapshot_entries", options.journal.snapshot_entry_count,
                        "Journal entries between two snapshots");
+  settings.add_setting(
+      "data_dir", data_directory,
+      "Directory on a local SSD for the metadata; without one, all of it is in memory and in etcd");
+  settings.add_size_setting("cache_size", cache_bytes,
+                            "Memory for the metadata that is in data_dir");
+  settings.add_size_setting(
+      "max_snapshot_size", options.max_image_bytes,
+      "Up to this size, etcd has all the metadata even if two servers have it on disk");
 }
 
 Result<metadata::MetadataServerOptions> MetadataSettings::build_options() const {
@@ -52,7 +63,11 @@ Result<metadata::MetadataServerOptions> MetadataSettings::build_options() const 
   RETURN_IF_ERROR(check_range("stripe_unit", stripe_unit, kMinStripeUnit, kMaxStripeUnit));
   RETURN_IF_ERROR(check_range("snapshot_entries", options.journal.snapshot_entry_count, 1,
                               kMaxSnapshotEntryCount));
+  RETURN_IF_ERROR(check_range("cache_size", cache_bytes, kMinCacheBytes, kMaxCacheBytes));
+  RETURN_IF_ERROR(check_range("max_snapshot_size", options.max_image_bytes, 0,
+                              journal::StoreUsage().get_state_limit()));
   metadata::MetadataServerOptions result = options;
+  result.cached_inode_count = (cache_bytes - get_block_cache_bytes()) / kBytesPerCachedInode;
   if (eviction_timeout != 0s) {
     RETURN_IF_ERROR(check_timeout("eviction_timeout", eviction_timeout, options.lease));
     result.eviction_timeout = eviction_timeout;
@@ -64,6 +79,11 @@ Result<metadata::MetadataServerOptions> MetadataSettings::build_options() const 
   result.stripe_unit = stripe_unit;
   result.allows_erasure_coding = std::getenv("LEASEFS_TEST_ERASURE_CODING") != nullptr;
   return result;
+}
+
+Result<system::FileLock> MetadataSettings::lock_data_directory() const {
+  RETURN_IF_ERROR(system::create_private_directory(data_directory));
+  return system::FileLock::try_acquire(data_directory / "lock");
 }
 
 }  // namespace leasefs::cli

@@ -12,10 +12,11 @@ Status BackupReader::apply_record(std::string_view record) {
   return {};
 }
 
-Status BackupReader::restore_state(std::string_view bytes) {
-  backup_.set_state(std::string(bytes));
+Task<Result<LogPosition>> BackupReader::load_state(DecodedSnapshot snapshot) {
+  backup_.set_state(std::string(snapshot.state));
   backup_.clear_records();
-  return {};
+  if (!fetch_state_) co_return snapshot.position;
+  co_return co_await fetch_state_(snapshot.position, *backup_.mutable_state());
 }
 
 Backup BackupReader::take_backup() {

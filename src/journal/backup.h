@@ -7,9 +7,15 @@
 namespace leasefs::journal {
 
 // A leader may append while it reads.
-class BackupReader final : private StateMachine {
+class BackupReader final : private StateMachine, private StateLoader {
  public:
-  explicit BackupReader(Store& store) : store_(store) {}
+  // May replace `state`, which is that of the snapshot at `position`, with one after a later entry.
+  // Returns the position of the result.
+  using StateFetcher =
+      std::function<Task<Result<LogPosition>>(LogPosition position, std::string& state)>;
+
+  explicit BackupReader(Store& store, StateFetcher fetch_state = {})
+      : store_(store), fetch_state_(std::move(fetch_state)) {}
 
   // Returns the latest snapshot and the whole records after it, up to `minimum_index` at least.
   Task<Result<Backup>> read_backup(uint64_t minimum_index);
@@ -20,8 +26,9 @@ class BackupReader final : private StateMachine {
 
  private:
   Status apply_record(std::string_view record) override;
-  Status restore_state(std::string_view bytes) override;
+  Task<Result<LogPosition>> load_state(DecodedSnapshot snapshot) override;
   // A Replayer calls none of these.
+  Status restore_state(std::string_view /*bytes*/) override { return {}; }
   std::string serialize_state() override { return {}; }
   void start_term(uint64_t /*term*/) override {}
   void end_term() override {}
@@ -30,7 +37,8 @@ class BackupReader final : private StateMachine {
   Backup take_backup();
 
   Store& store_;
-  Replayer replayer_{store_, *this};
+  StateFetcher fetch_state_;
+  Replayer replayer_{store_, *this, this};
   Backup backup_;
 };
 

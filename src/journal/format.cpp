@@ -75,6 +75,7 @@ void LogPosition::advance_to(const Entry& entry, size_t stored_size) {
     bytes_since_snapshot = 0;
   }
   bytes_since_snapshot += stored_size;
+  total_bytes += stored_size;
 }
 
 std::string encode_entry(const Entry& entry) {

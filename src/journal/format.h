@@ -21,6 +21,7 @@ struct LogPosition {
   std::optional<uint64_t> journal_id;  // See Snapshot.
   uint32_t handover_peer_count = 0;    // See Entry.
   uint64_t writer_id = 0;              // Likewise; 0 for a snapshot.
+  uint64_t total_bytes = 0;            // Of the entries since the state was loaded.
 
   void advance_to(const Entry& entry, size_t stored_size);
 };

@@ -29,12 +29,18 @@ class Journal::Implementation {
         store_(store),
         state_machine_(state_machine),
         options_(options),
-        replayer_(store, state_machine),
+        replayer_(store, state_machine, options.checkpointer),
         snapshotter_(std::in_place, runtime, store, options) {
     scope_.spawn(run_roles());
   }
 
   [[nodiscard]] const Store& get_store() const { return store_; }
+  [[nodiscard]] StoreUsage get_usage() const {
+    StoreUsage usage = store_.get_usage();
+    if (options_.checkpointer != nullptr)
+      usage.disk_limit_bytes = options_.checkpointer->get_disk_limit();
+    return usage;
+  }
   Leader& get_leader() {
     LEASEFS_CHECK(leader_.has_value());
     return *leader_;
@@ -186,7 +192,7 @@ StoreHealth Journal::get_store_health() const {
 }
 
 StoreUsage Journal::get_store_usage() const {
-  return implementation_->get_store().get_usage();
+  return implementation_->get_usage();
 }
 
 }  // namespace leasefs::journal

@@ -9,7 +9,7 @@
 #include <functional>
 #include <memory>
 
-#include "journal/store.h"
+#include "journal/checkpointer.h"
 
 namespace leasefs::journal {
 
@@ -57,6 +57,8 @@ struct JournalOptions {
   // Runs its argument on a copy of this process's memory as of the call, without blocking the
   // runtime. If it is empty, the state is serialized inline.
   std::function<Future<Result<std::string>>(const std::function<std::string()>&)> start_capture;
+  // If set, it replaces StateMachine::serialize_state() and restore_state().
+  Checkpointer* checkpointer = nullptr;
 };
 
 class Journal {

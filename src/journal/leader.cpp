@@ -91,7 +91,7 @@ Task<Error> Leader::run_term() {
   while (!has_resigned_) {
     Duration idle_time = last_append_time_ + options_.heartbeat_interval - runtime_.get_time();
     if (queue_.empty() && idle_time > 0s) co_await record_queued_.wait(idle_time);
-    if (!captured_state_ && snapshotter_.is_due_on_leader(position_)) {
+    if (!captured_state_ && snapshotter_.is_due_on_leader(position_, queue_.empty())) {
       if (Status status = co_await extend_lease_for_capture(); !status) co_return status.error();
       captured_state_ = {appended_record_count_, snapshotter_.capture_state(state_machine_)};
     }
@@ -106,6 +106,7 @@ Task<Error> Leader::run_term() {
 
 // Only the standbys honor the longer lease, and the next entry ends it.
 Task<Status> Leader::extend_lease_for_capture() {
+  if (options_.checkpointer != nullptr) co_return {};  // The memory of the process is bounded.
   const auto state_bytes =
       static_cast<double>(position_.snapshot.size + position_.bytes_since_snapshot);
   const double factor = std::min(
@@ -113,7 +114,7 @@ Task<Status> Leader::extend_lease_for_capture() {
       kMaxLeaseFactor);
   Entry entry = build_entry();
   entry.set_leader_lease_ns(static_cast<int64_t>(factor * entry.leader_lease_ns()));
-  return append_entry(std::move(entry));
+  co_return co_await append_entry(std::move(entry));
 }
 
 void Leader::append_record(std::string record) {

@@ -9,6 +9,11 @@ bool is_transient(const Error& error) {
 Task<Status> Replayer::load_snapshot() {
   CO_ASSIGN_OR_RETURN(Snapshot snapshot, co_await store_.load_snapshot());
   Result<DecodedSnapshot> decoded = decode_snapshot(snapshot);
+  if (decoded && loader_ != nullptr) {
+    CO_ASSIGN_OR_RETURN(position_, co_await loader_->load_state(*decoded));
+    partial_record_.clear();
+    co_return {};
+  }
   Status status =
       decoded ? state_machine_.restore_state(decoded->state) : tl::unexpected(decoded.error());
   if (!status) {
@@ -23,6 +28,7 @@ Task<Status> Replayer::load_snapshot() {
 Task<Result<size_t>> Replayer::replay_entries(Duration wait) {
   CO_ASSIGN_OR_RETURN(std::vector<std::string> entries,
                       co_await store_.read_entries(position_.index + 1, wait));
+  if (loader_ != nullptr) co_await loader_->prepare_entries(entries);
   for (const std::string& bytes : entries) {
     if (Status status = apply_entry(bytes); !status) {
       co_return make_error(ErrorCode::kCorrupt, "cannot apply journal entry {}: {}",

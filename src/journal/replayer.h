@@ -11,8 +11,9 @@ bool is_transient(const Error& error);
 
 class Replayer {
  public:
-  Replayer(Store& store, StateMachine& state_machine)
-      : store_(store), state_machine_(state_machine) {}
+  // A `loader` replaces StateMachine::restore_state().
+  Replayer(Store& store, StateMachine& state_machine, StateLoader* loader = nullptr)
+      : store_(store), state_machine_(state_machine), loader_(loader) {}
 
   // Replaces the state with the latest snapshot.
   Task<Status> load_snapshot();
@@ -29,6 +30,7 @@ class Replayer {
 
   Store& store_;
   StateMachine& state_machine_;
+  StateLoader* loader_;
   LogPosition position_;
   std::string partial_record_;
 };

@@ -8,13 +8,48 @@ namespace leasefs::journal {
 namespace {
 
 constexpr double kLeaderGrowthLimit = 3;
-// Applying an entry costs about as much as loading this much of a snapshot, and etcd needs about as
-// much space for its keys.
-constexpr uint64_t kEntryCostBytes = 256;
+constexpr double kBusyLeaderCheckpointGrowth = 2;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kSaveRetryDelay = 5s;
 
 }  // namespace
+
+// The limits grow with the snapshot, so that the work per entry is constant, as far as the capacity
+// of the Store allows.
+double measure_log_growth(const JournalOptions& options, const StoreUsage& usage,
+                          uint64_t snapshot_size, uint64_t entry_count, uint64_t byte_count) {
+  const uint64_t max_bytes = usage.get_interval_limit();
+  const uint64_t entry_limit =
+      std::min(std::max(options.snapshot_entry_count, snapshot_size / kEntryCostBytes),
+               max_bytes / kEntryCostBytes);
+  const uint64_t byte_limit = std::min(std::max(options.snapshot_bytes, snapshot_size), max_bytes);
+  return std::max(static_cast<double>(entry_count) / entry_limit,
+                  static_cast<double>(byte_count) / byte_limit);
+}
+
+Future<Result<std::string>> start_capture(Runtime& runtime, const JournalOptions& options,
+                                          const std::function<std::string()>& serialize_state) {
+  if (options.start_capture) return options.start_capture(serialize_state);
+  const Promise<Result<std::string>> promise(runtime);
+  promise.set_value(serialize_state());
+  return promise.get_future();
+}
+
+Task<Status> store_snapshot(Runtime& runtime, Store& store, Snapshot snapshot) {
+  const SnapshotInfo info{snapshot.index, snapshot.bytes.size()};
+  // Filling the Store would stop the appends, also those of the deletions that shrink the state.
+  const StoreUsage usage = store.get_usage();
+  if (usage.used_bytes + info.size > usage.capacity_bytes - usage.capacity_bytes / 8) {
+    co_return make_error(
+        ErrorCode::kNoSpace, "it has {}, and etcd uses {} of {}; delete files or raise `quota`",
+        format_size(info.size), format_size(usage.used_bytes), format_size(usage.capacity_bytes));
+  }
+  runtime.reach_fault_point("snapshot_captured");
+  CO_RETURN_IF_ERROR(co_await store.save_snapshot(std::move(snapshot)));
+  runtime.reach_fault_point("snapshot_saved");
+  spdlog::info("saved journal snapshot {} ({})", info.index, format_size(info.size));
+  co_return {};
+}
 
 // Standbys have different limits between 1 and 1.5, so that they seldom start at the same time.
 Snapshotter::Snapshotter(Runtime& runtime, Store& store, const JournalOptions& options)
@@ -27,35 +62,32 @@ bool Snapshotter::is_due_on_standby(const LogPosition& position) const {
   return !is_saving_ && measure_growth(position) >= standby_growth_limit_;
 }
 
-bool Snapshotter::is_due_on_leader(const LogPosition& position) {
+bool Snapshotter::is_due_on_leader(const LogPosition& position, bool is_idle) {
   double growth = measure_growth(position);
+  if (options_.checkpointer != nullptr)
+    return growth >= (is_idle ? 1 : kBusyLeaderCheckpointGrowth);
   if (growth >= 1 && !is_polling_) scope_.spawn(poll_store());
   return !is_saving_ && growth >= kLeaderGrowthLimit;
 }
 
 Future<Result<std::string>> Snapshotter::capture_state(StateMachine& state_machine) {
-  const auto serialize_state = [&state_machine] { return state_machine.serialize_state(); };
-  if (options_.start_capture) return options_.start_capture(serialize_state);
-  const Promise<Result<std::string>> promise(runtime_);
-  promise.set_value(serialize_state());
-  return promise.get_future();
+  if (options_.checkpointer != nullptr) return options_.checkpointer->capture_state();
+  return start_capture(runtime_, options_,
+                       [&state_machine] { return state_machine.serialize_state(); });
 }
 
 void Snapshotter::start_saving(const LogPosition& position, Future<Result<std::string>> state) {
+  if (options_.checkpointer != nullptr)
+    return options_.checkpointer->start_saving(position, std::move(state));
   scope_.spawn(save_snapshot(position, std::move(state)));
 }
 
-// The limits grow with the snapshot, so that the work per entry is constant, as far as the capacity
-// of the Store allows.
 double Snapshotter::measure_growth(const LogPosition& position) const {
+  if (options_.checkpointer != nullptr) return options_.checkpointer->measure_growth(position);
   if (latest_.index > position.snapshot.index) return 0;
-  const uint64_t size = position.snapshot.size;
-  const uint64_t max_bytes = store_.get_usage().get_interval_limit();
-  const uint64_t entry_limit = std::min(
-      std::max(options_.snapshot_entry_count, size / kEntryCostBytes), max_bytes / kEntryCostBytes);
-  const uint64_t byte_limit = std::min(std::max(options_.snapshot_bytes, size), max_bytes);
-  return std::max(static_cast<double>(position.index - position.snapshot.index) / entry_limit,
-                  static_cast<double>(position.bytes_since_snapshot) / byte_limit);
+  return measure_log_growth(options_, store_.get_usage(), position.snapshot.size,
+                            position.index - position.snapshot.index,
+                            position.bytes_since_snapshot);
 }
 
 void Snapshotter::record_snapshot(const SnapshotInfo& info) {
@@ -80,17 +112,7 @@ Task<Status> Snapshotter::store_state(LogPosition position, Future<Result<std::s
     *snapshot = encode_snapshot(position, std::move(snapshot->bytes));
   });
   const SnapshotInfo info{snapshot->index, snapshot->bytes.size()};
-  // Filling the Store would stop the appends, also those of the deletions that shrink the state.
-  const StoreUsage usage = store_.get_usage();
-  if (usage.used_bytes + info.size > usage.capacity_bytes - usage.capacity_bytes / 8) {
-    co_return make_error(
-        ErrorCode::kNoSpace, "it has {}, and etcd uses {} of {}; delete files or raise `quota`",
-        format_size(info.size), format_size(usage.used_bytes), format_size(usage.capacity_bytes));
-  }
-  runtime_.reach_fault_point("snapshot_captured");
-  CO_RETURN_IF_ERROR(co_await store_.save_snapshot(std::move(*snapshot)));
-  runtime_.reach_fault_point("snapshot_saved");
-  spdlog::info("saved journal snapshot {} ({})", info.index, format_size(info.size));
+  CO_RETURN_IF_ERROR(co_await store_snapshot(runtime_, store_, std::move(*snapshot)));
   record_snapshot(info);
   co_return {};
 }

@@ -31,11 +31,16 @@ struct StoreUsage {
   // The part of used_bytes that is only seconds old. It may be a snapshot whose predecessor the
   // Store has yet to report as free.
   uint64_t recent_bytes = 0;
+  // The size that the state may have on the nodes' disks. 0 unless two of them keep checkpoints.
+  uint64_t disk_limit_bytes = 0;
 
   // At its peak, a Store holds two snapshots and the entries of two intervals between snapshots.
   // An interval may be three times overdue. These limits keep a Store below 70% of its capacity.
   [[nodiscard]] uint64_t get_state_limit() const {
     return std::min(capacity_bytes, kMaxStoreCapacity) / 4;
+  }
+  [[nodiscard]] uint64_t get_namespace_limit() const {
+    return disk_limit_bytes != 0 ? disk_limit_bytes : get_state_limit();
   }
   [[nodiscard]] uint64_t get_interval_limit() const { return get_state_limit() / 8; }
 };
@@ -89,6 +94,11 @@ class Store {
     CO_ASSIGN_OR_RETURN(Snapshot snapshot, co_await load_snapshot());
     co_return SnapshotInfo{snapshot.index, snapshot.bytes.size()};
   }
+  // Each node may publish one small value, which a restore deletes. So does an empty `value`.
+  virtual Task<Status> save_node_value(std::string /*name*/, std::string /*value*/) {
+    co_return make_error(ErrorCode::kNotSupported, "this Store has no node values");
+  }
+  virtual Task<Result<std::vector<std::string>>> list_node_values() { co_return {}; }
   // The latest read has returned corrupt bytes, so later reads prefer another replica.
   virtual void avoid_last_replica() {}
   // A recent measurement.

@@ -1,5 +1,6 @@
 #include "metadata/active_service.h"
 
+#include "metadata/disk/request_prefetch.h"
 #include "protocol/open_request.h"
 
 namespace leasefs::metadata {
@@ -78,6 +79,10 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
   if (status) status = keys_.apply_policy(*caller, call.request, policy.needs_lease);
   if (status && is_confined)
     status = co_await confinement_.assign_groups(*caller, list_locations(call.request));
+  if (const auto touch = [&] { touch_request<M>(term_, *caller, call.request); };
+      status && needs_prefetch(term_.state, touch)) {
+    co_await prefetch_state(term_.runtime, term_.state, touch);
+  }
   // This precedes the overload check, after whose kRetryLater a command sends a new request.
   if constexpr (requires { call.request.has_send_time(); }) {
     if (auto earlier_reply = command_order_.find_reply<M>(call.request); status && earlier_reply) {

@@ -154,9 +154,9 @@ void check_metadata_size(const HealthInputs& inputs, pb::GetStatus::Reply& statu
   const journal::StoreUsage& usage = inputs.usage;
   const std::string sizes =
       fmt::format("the metadata takes {} of {}, and etcd {} of {}",
-                  format_size(inputs.namespace_bytes), format_size(usage.get_state_limit()),
+                  format_size(inputs.namespace_bytes), format_size(usage.get_namespace_limit()),
                   format_size(usage.used_bytes), format_size(usage.capacity_bytes));
-  if (inputs.namespace_bytes >= usage.get_state_limit() || is_store_full(usage)) {
+  if (inputs.namespace_bytes >= usage.get_namespace_limit() || is_store_full(usage)) {
     add_problem(status, kMetadataFull, "no file can be created: " + sizes);
   } else if (is_namespace_nearly_full(inputs.namespace_bytes, usage) ||
              usage.used_bytes > usage.capacity_bytes / 100 * kStoreWarningPercentage) {

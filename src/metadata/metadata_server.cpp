@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "metadata/active_service.h"
+#include "metadata/disk/disk_checkpointer.h"
+#include "metadata/disk/image.h"
 #include "metadata/restore/restore_service.h"
 #include "metadata/servers/handover_policy.h"
 #include "metadata/state/snapshot.h"
@@ -29,14 +31,14 @@ Status check_options(const MetadataServerOptions& options) {
 
 class JournaledServer final : public MetadataServer, private journal::StateMachine {
  public:
-  JournaledServer(Runtime& runtime, journal::Store& store, prometheus::Registry& metrics,
-                  MetadataServerOptions options)
+  JournaledServer(Runtime& runtime, rpc::Network& network, journal::Store& store,
+                  prometheus::Registry& metrics, MetadataServerOptions options)
       : runtime_(runtime),
         options_(std::move(options)),
         metrics_(metrics),
         activated_(runtime),
         handover_policy_(runtime),
-        journal_(runtime, store, *this, options_.journal),
+        journal_(runtime, store, *this, make_journal_options(network, store)),
         dispatcher_(std::in_place),
         server_(runtime, *dispatcher_, [this](rpc::Channel& channel) {
           if (service_) service_->handle_closed_channel(channel);
@@ -54,18 +56,35 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
 
   [[nodiscard]] bool is_active() const override { return term_ != nullptr; }
   void update_gauges() override {
+    metrics_.cached_inodes.Set(static_cast<double>(state_.inodes.get_cached_count()));
+    if (state_.pager) {
+      metrics_.blocking_reads.Set(static_cast<double>(state_.pager->get_blocking_read_count()));
+    }
     if (service_) service_->update_gauges();
     if (restore_service_) restore_service_->update_gauges();
   }
 
  private:
-  // The clock of a term had reached `time` at `receive_time`.
+  journal::JournalOptions make_journal_options(rpc::Network& network, journal::Store& store) {
+    journal::JournalOptions options = options_.journal;
+    if (!options_.disk) return options;
+    options.checkpointer = &checkpointer_.emplace(
+        runtime_, network, store, state_, options_,
+        [this](FileId id) { return term_ != nullptr && term_->soft_layouts.has_file(id); });
+    return options;
+  }
+
   Status apply_record(std::string_view record) override {
     RETURN_IF_ERROR(apply_serialized_record(state_, record));
     return state_.legacy.check_exact();
   }
   std::string serialize_state() override { return serialize_snapshot(state_); }
   Status restore_state(std::string_view bytes) override {
+    if (is_image_or_marker(bytes)) {
+      return make_error(
+          ErrorCode::kNotSupported,
+          "the metadata servers keep the metadata on their disks; give this one a data_dir");
+    }
     RETURN_IF_ERROR(restore_snapshot(bytes, state_));
     return state_.legacy.check_exact();
   }
@@ -115,6 +134,9 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
     dispatcher_->add_handler(rpc::Role::kClient, this, &JournaledServer::locate_server);
     dispatcher_->add_handler(rpc::Role::kClient, this, &JournaledServer::probe_clock);
     dispatcher_->add_handler(rpc::Role::kClient, this, &JournaledServer::read_clocks);
+    if (!checkpointer_) return;
+    dispatcher_->add_handler(rpc::Role::kServer, &checkpointer_->get_source(),
+                             &CheckpointSource::read_checkpoint);
   }
 
   [[nodiscard]] auto make_standby_error() const {
@@ -162,6 +184,7 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
   Condition activated_;
   HandoverPolicy handover_policy_;
   TermClockReader term_clocks_{runtime_};
+  std::optional<DiskCheckpointer> checkpointer_;
   journal::Journal journal_;
   std::optional<ActiveService> service_;
   std::optional<RestoreService> restore_service_;
@@ -178,7 +201,8 @@ Result<std::unique_ptr<MetadataServer>> MetadataServer::start(Runtime& runtime,
                                                               prometheus::Registry& metrics,
                                                               MetadataServerOptions options) {
   RETURN_IF_ERROR(check_options(options));
-  auto server = std::make_unique<JournaledServer>(runtime, store, metrics, std::move(options));
+  auto server =
+      std::make_unique<JournaledServer>(runtime, network, store, metrics, std::move(options));
   RETURN_IF_ERROR(server->listen(network));
   return server;
 }

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "journal/journal.h"
+#include "metadata/state/key_value_store.h"
 #include "protocol/limits.h"
 #include "protocol/ticket.h"
 #include "rpc/network.h"
@@ -37,6 +38,12 @@ struct MetadataServerOptions {
   // background thread and may block. If it is empty, such users are in no group.
   std::function<Result<std::vector<uint32_t>>(uint32_t user_id)> look_up_groups;
   journal::JournalOptions journal;
+  // Holds the metadata. If it is null, all of that is in memory and in etcd.
+  std::shared_ptr<KeyValueStore> disk;
+  // In memory, besides the open inodes and those that have changed since the last checkpoint.
+  uint64_t cached_inode_count = 500'000;
+  // Up to this State::namespace_bytes, etcd has all the metadata, whatever the disks have.
+  uint64_t max_image_bytes = 32 * kMiB;
 };
 
 // Destroying the server is equivalent to a crash.

@@ -35,6 +35,10 @@ Metrics::Metrics(prometheus::Registry& registry)
       clients(kFactory.add_gauge(registry, "clients", "Clients with a lease")),
       layouts(kFactory.add_gauge(registry, "layouts", "Layouts, one per open handle")),
       inodes(kFactory.add_gauge(registry, "inodes", "Inodes of all types")),
+      cached_inodes(kFactory.add_gauge(registry, "cached_inodes", "Inodes in memory")),
+      blocking_reads(
+          kFactory.add_gauge(registry, "blocking_reads",
+                             "Disk reads that no prefetch preceded, since the state was loaded")),
       namespace_bytes(kFactory.add_gauge(registry, "namespace_bytes",
                                          "Estimated stored size of all inodes and names")),
       namespace_limit_bytes(kFactory.add_gauge(registry, "namespace_limit_bytes",

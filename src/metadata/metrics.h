@@ -53,6 +53,8 @@ struct Metrics {
   prometheus::Gauge& clients;
   prometheus::Gauge& layouts;
   prometheus::Gauge& inodes;
+  prometheus::Gauge& cached_inodes;  // This and the next are valid on a standby too.
+  prometheus::Gauge& blocking_reads;
   prometheus::Gauge& namespace_bytes;
   prometheus::Gauge& namespace_limit_bytes;
   prometheus::Gauge& file_bytes;

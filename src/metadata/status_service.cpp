@@ -98,7 +98,7 @@ StatusService::DrainDependencies StatusService::find_drain_dependencies() const 
   DrainDependencies dependencies;
   if (std::ranges::none_of(state.servers, [&](const stored::Server& server) {
         return server.is_draining() &&
-               !state.replicas.get_replicas(server.server_id()).file_ids.is_empty();
+               state.replicas.get_replicas(server.server_id()).used_stripe_count > 0;
       })) {
     return dependencies;
   }

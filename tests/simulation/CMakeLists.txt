@@ -3,4 +3,5 @@ target_include_directories(leasefs_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests
 add_subdirectory(${PROJECT_SOURCE_DIR}/spec spec)
 add_subdirectory(checkers)
 add_subdirectory(cluster)
+add_subdirectory(key_value)
 add_subdirectory(scenarios)

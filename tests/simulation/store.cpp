@@ -32,6 +32,22 @@ class SimulatedStore::Client : public journal::Store {
     });
   }
 
+  Task<Status> save_node_value(std::string name, std::string value) override {
+    co_return co_await start_call<void>(0s, [this, name, value](auto send_reply) {
+      store_.node_values_[name] = value;
+      if (value.empty()) store_.node_values_.erase(name);
+      send_reply(Status());
+    });
+  }
+
+  Task<Result<std::vector<std::string>>> list_node_values() override {
+    co_return co_await start_call<std::vector<std::string>>(0s, [this](auto send_reply) {
+      std::vector<std::string> values;
+      for (const auto& [name, value] : store_.node_values_) values.push_back(value);
+      send_reply(std::move(values));
+    });
+  }
+
   [[nodiscard]] journal::StoreUsage get_usage() const override { return store_.options_.usage; }
 
   Future<Result<journal::Snapshot>> load_snapshot() override {
@@ -118,8 +134,17 @@ Result<std::vector<std::string>> SimulatedStore::read_entries(uint64_t first_ind
 void SimulatedStore::save_snapshot(journal::Snapshot snapshot) {
   LEASEFS_CHECK(snapshot.index <= get_last_index());
   if (snapshot.index <= snapshot_.index) return;
-  for (; trimmed_index_ < snapshot_.index; ++trimmed_index_) entries_.pop_front();
+  for (; trimmed_index_ < snapshot_.index; ++trimmed_index_) {
+    if (keeps_trimmed_entries_) trimmed_entries_.push_back(std::move(entries_.front()));
+    entries_.pop_front();
+  }
   snapshot_ = std::move(snapshot);
+}
+
+std::vector<std::string> SimulatedStore::list_kept_entries() const {
+  std::vector<std::string> entries = trimmed_entries_;
+  entries.insert(entries.end(), entries_.begin(), entries_.end());
+  return entries;
 }
 
 void SimulatedStore::wait_for_append(Duration timeout, Callback callback) {

@@ -35,6 +35,9 @@ class SimulatedStore {
   [[nodiscard]] uint64_t get_last_index() const { return trimmed_index_ + entries_.size(); }
   // The number of entries that have not been trimmed.
   [[nodiscard]] size_t get_entry_count() const { return entries_.size(); }
+  // From now on, list_kept_entries() includes the trimmed ones.
+  void keep_trimmed_entries() { keeps_trimmed_entries_ = true; }
+  [[nodiscard]] std::vector<std::string> list_kept_entries() const;
   [[nodiscard]] const journal::Snapshot& get_snapshot() const { return snapshot_; }
 
  private:
@@ -55,6 +58,9 @@ class SimulatedStore {
   std::deque<std::string> entries_;
   uint64_t trimmed_index_ = 0;
   journal::Snapshot snapshot_;
+  bool keeps_trimmed_entries_ = false;
+  std::vector<std::string> trimmed_entries_;
+  std::map<std::string, std::string> node_values_;
   std::map<uint64_t, Callback> append_waiters_;
   uint64_t next_waiter_id_ = 0;
 };

@@ -39,6 +39,9 @@ class Cluster:
         self.environment = {**os.environ, "LEASEFS_CONFIG": str(self.config_path)}
         self.firewall = Firewall() if is_partitionable else None
         self._options = {"data_servers": data_servers, **options}
+        # Runs any test with the metadata on disk, and with only markers in etcd.
+        if os.environ.get("LEASEFS_TEST_METADATA_DISKS") and binary == BINARY:
+            self._options = {"metadata_on_disk": "true", "max_snapshot_size": 0, **self._options}
         self._stopped_nodes = set()
         self._rolled_back_nodes = set()
         self._mounts = []

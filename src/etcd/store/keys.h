@@ -4,6 +4,7 @@
 //   leasefs/entry/INDEX           one entry
 //   leasefs/manifest              the Manifest of the latest snapshot
 //   leasefs/chunk/INDEX/NUMBER    one chunk of the snapshot at INDEX
+//   leasefs/node/NAME             see Store::save_node_value()
 //   leasefs/upload                a random id of the only save that may write chunks, or empty
 //   leasefs-restore/id            the random id of a restored journal; absent for id 0
 //   leasefs-spare/NUMBER          empty; see spare_keys.h

@@ -16,6 +16,8 @@ constexpr uint64_t kPageSize = 4 * kMiB;
 constexpr uint64_t kMaxPageEntryCount = 256;
 constexpr Duration kPollInterval = 40ms;
 constexpr Duration kMemberTimeout = 2s;
+constexpr const char* kNodeKeyPrefix = "leasefs/node/";
+constexpr const char* kNodeKeyEnd = "leasefs/node0";
 
 template <typename T>
 Task<> fulfil_promise(Task<T> task, Promise<T> promise) {
@@ -100,6 +102,23 @@ Task<Result<journal::SnapshotInfo>> Store::describe_snapshot() {
   co_return journal::SnapshotInfo{manifest.index(), manifest.size()};
 }
 
+Task<Status> Store::save_node_value(std::string name, std::string value) {
+  const std::string key = kNodeKeyPrefix + name;
+  TransactionRequest request{
+      .on_success = {value.empty() ? make_erase(key) : make_put(key, value)}};
+  CO_RETURN_IF_ERROR(co_await run_transaction(client_, std::move(request)));
+  co_return {};
+}
+
+Task<Result<std::vector<std::string>>> Store::list_node_values() {
+  TransactionRequest request{.on_success = {make_get(kNodeKeyPrefix, kNodeKeyEnd)}};
+  CO_ASSIGN_OR_RETURN(TransactionOutcome outcome,
+                      co_await run_transaction(client_, std::move(request)));
+  std::vector<std::string> values;
+  for (api::KeyValue& pair : outcome.pairs[0]) values.push_back(std::move(*pair.mutable_value()));
+  co_return values;
+}
+
 Task<Result<uint64_t>> Store::read_last_index() {
   api::GetRange::Request request;
   request.set_key(kHeadKey);
@@ -117,6 +136,12 @@ Task<Result<uint64_t>> Store::read_last_index() {
   }
   if (last_index) co_return *last_index;
   co_return make_error(ErrorCode::kCorrupt, "etcd key {} is malformed", kHeadKey);
+}
+
+Task<Result<uint64_t>> Store::read_journal_id() {
+  CO_ASSIGN_OR_RETURN(TransactionOutcome outcome,
+                      co_await run_transaction(client_, {.on_success = {make_get(kJournalIdKey)}}));
+  co_return parse_number(outcome.get_first_pair(0));
 }
 
 // The upload key stays, with a new revision, so that a duplicate of the request has no effect.

@@ -22,6 +22,8 @@ class Store final : public journal::Store {
   Future<Status> save_snapshot(journal::Snapshot snapshot) override;
   Future<Result<journal::Snapshot>> load_snapshot() override;
   Task<Result<journal::SnapshotInfo>> describe_snapshot() override;
+  Task<Status> save_node_value(std::string name, std::string value) override;
+  Task<Result<std::vector<std::string>>> list_node_values() override;
   void avoid_last_replica() override { client_.avoid_last_member(); }
   [[nodiscard]] journal::StoreUsage get_usage() const override {
     return quota_monitor_.get_usage();
@@ -41,6 +43,7 @@ class Store final : public journal::Store {
 
   // Returns 0 for an empty journal. Asks every member, because a damaged one may apply no appends.
   Task<Result<uint64_t>> read_last_index();
+  Task<Result<uint64_t>> read_journal_id();
   // Deletes every entry and snapshot, and gives the journal a new id.
   Task<Status> erase_all();
 

@@ -16,6 +16,10 @@ class SoftLayouts {
   [[nodiscard]] size_t get_count() const { return layouts_.size(); }
   [[nodiscard]] const Layout* find_layout(LayoutId id) const { return find_value(layouts_, id); }
   [[nodiscard]] size_t count_client_layouts(ClientId client_id) const;
+  [[nodiscard]] bool has_file(FileId file_id) const {
+    const auto position = by_file_.lower_bound({file_id, 0, 0});
+    return position != by_file_.end() && std::get<0>(*position) == file_id;
+  }
   [[nodiscard]] bool has_layout(FileId file_id, ClientId client_id) const;
   [[nodiscard]] std::vector<const Layout*> list_file_layouts(FileId file_id) const;
   [[nodiscard]] std::vector<const Layout*> list_client_layouts(ClientId client_id) const;

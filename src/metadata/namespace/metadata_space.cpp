@@ -13,7 +13,7 @@ constexpr uint64_t kMaxStorePercentage = 75;
 }  // namespace
 
 bool is_namespace_nearly_full(uint64_t namespace_bytes, const journal::StoreUsage& usage) {
-  return namespace_bytes >= usage.get_state_limit() / 100 * kWarningPercentage;
+  return namespace_bytes >= usage.get_namespace_limit() / 100 * kWarningPercentage;
 }
 
 bool is_store_full(const journal::StoreUsage& usage) {
@@ -22,12 +22,12 @@ bool is_store_full(const journal::StoreUsage& usage) {
 
 Status check_metadata_space(const Term& term) {
   const journal::StoreUsage usage = term.get_store_usage();
-  if (term.state.namespace_bytes >= usage.get_state_limit()) {
+  if (term.state.namespace_bytes >= usage.get_namespace_limit()) {
     term.metrics.space_refusals.Increment();
     return make_error(ErrorCode::kNoSpace,
                       "the metadata is full: {} inodes take {}, and the limit is {}; delete files",
                       term.state.inodes.size(), format_size(term.state.namespace_bytes),
-                      format_size(usage.get_state_limit()));
+                      format_size(usage.get_namespace_limit()));
   }
   if (is_store_full(usage)) {
     term.metrics.space_refusals.Increment();
@@ -42,7 +42,7 @@ void MetadataSpaceReporter::report_usage() {
   const uint64_t namespace_bytes = term_.state.namespace_bytes;
   Metrics& metrics = term_.metrics;
   metrics.namespace_bytes.Set(static_cast<double>(namespace_bytes));
-  metrics.namespace_limit_bytes.Set(static_cast<double>(usage.get_state_limit()));
+  metrics.namespace_limit_bytes.Set(static_cast<double>(usage.get_namespace_limit()));
   metrics.file_bytes.Set(static_cast<double>(term_.state.usage.get_total().byte_count));
   metrics.trash_bytes.Set(static_cast<double>(term_.state.usage.get_total().trash_byte_count));
   metrics.etcd_used_bytes.Set(static_cast<double>(usage.used_bytes));
@@ -55,7 +55,7 @@ void MetadataSpaceReporter::report_usage() {
   }
   last_warning_time_ = now;
   spdlog::warn("the metadata takes {}; at {}, creating a file fails with ENOSPC",
-               format_size(namespace_bytes), format_size(usage.get_state_limit()));
+               format_size(namespace_bytes), format_size(usage.get_namespace_limit()));
 }
 
 }  // namespace leasefs::metadata

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "common/arithmetic.h"
+#include "metadata/disk/prefetch.h"
 #include "metadata/placement/file_scan.h"
 #include "metadata/placement/slot_allocation.h"
 
@@ -66,6 +67,14 @@ class Rebalancer::Balance {
       empty_targets_.emplace_back(candidate).free_bytes =
           servers.get_server(candidate.server_id).report.capacity_bytes();
     }
+  }
+
+  Task<> prefetch_next_file(Runtime& runtime, const State& state) {
+    if (sources_.empty()) co_return;
+    const ServerId source_id = sources_.rbegin()->second;
+    const std::array<const FileIdSource*, 1> file_ids{
+        &state.replicas.get_replicas(source_id).file_ids};
+    co_await prefetch_next_files(runtime, state, file_ids, last_file_ids_[source_id]);
   }
 
   // Returns the next file of the fullest server that still has files and could give one away, or 0.
@@ -430,6 +439,7 @@ Task<std::deque<Rebalancer::FileMoves>> Rebalancer::plan_moves(std::vector<Candi
   // Files with writers come last, because their moves wait.
   std::deque<FileId> written_ids;
   while (planned_moves.size() < max_file_count) {
+    co_await balance.prefetch_next_file(term_.runtime, term_.state);
     FileId file_id = balance.take_next_file(term_.state.replicas);
     const bool is_written_phase = file_id == 0;
     if (is_written_phase) {
@@ -456,6 +466,8 @@ Task<std::deque<Rebalancer::FileMoves>> Rebalancer::plan_moves(std::vector<Candi
 Task<> Rebalancer::start_queued_moves() {
   ScanPacer pacer(term_.runtime);
   for (size_t count = queued_moves_.size(); count > 0 && repair_.can_start_copy(); --count) {
+    co_await prefetch_state(term_.runtime, term_.state,
+                            [this] { touch_inode(term_.state, queued_moves_.front().file_id); });
     FileMoves entry = std::move(queued_moves_.front());
     queued_moves_.pop_front();
     const File* file = term_.state.find_file(entry.file_id);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "metadata/disk/prefetch.h"
 #include "metadata/placement/file_scan.h"
 #include "metadata/placement/move_budget.h"
 
@@ -395,8 +396,8 @@ Task<> Repair::plan_backlog() {
 
     const ReplicaIndex& index = term_.state.replicas;
     has_drain_space_ = check_drain_space(term_, servers_).has_value();
-    std::vector<const FileIdSet*> repaired_sets{&index.get_irregular_file_ids()};
-    std::vector<const FileIdSet*> drained_sets;
+    std::vector<const FileIdSource*> repaired_sets{&index.get_irregular_file_ids()};
+    std::vector<const FileIdSource*> drained_sets;
     const bool starts_drain_pass = is_pass_due(drain_pass_);
     if (starts_drain_pass) drained_written_ids_ = {};
     for (const RegisteredServer& server : servers_.get_servers()) {
@@ -427,7 +428,7 @@ bool Repair::is_pass_due(const BacklogPass& pass) const {
          has_room(pass);
 }
 
-Task<> Repair::advance_pass(BacklogPass& pass, std::span<const FileIdSet* const> file_id_sets) {
+Task<> Repair::advance_pass(BacklogPass& pass, std::span<const FileIdSource* const> file_id_sets) {
   if (pass.last_file_id == 0) {
     if (!is_pass_due(pass)) co_return;
     pass.next_start_time = term_.runtime.get_time() + kPassInterval;
@@ -437,11 +438,8 @@ Task<> Repair::advance_pass(BacklogPass& pass, std::span<const FileIdSet* const>
   size_t stripe_count = 0;
   for (size_t file_count = term_.runtime.get_size_limit(kFilesPerInterval);
        file_count > 0 && has_room(pass) && stripe_count < kMaxStripesPerInterval; --file_count) {
-    FileId next_id = 0;
-    for (const FileIdSet* file_ids : file_id_sets) {
-      const FileId file_id = file_ids->find_next(pass.last_file_id);
-      if (file_id != 0 && (next_id == 0 || file_id < next_id)) next_id = file_id;
-    }
+    co_await prefetch_next_files(term_.runtime, term_.state, file_id_sets, pass.last_file_id);
+    const FileId next_id = find_next_of_any(file_id_sets, pass.last_file_id);
     pass.last_file_id = next_id;
     if (next_id == 0) co_return;
     const File* file = term_.state.find_file(next_id);

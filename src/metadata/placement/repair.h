@@ -87,7 +87,7 @@ class Repair {
   [[nodiscard]] bool has_room(const BacklogPass& pass) const;
   [[nodiscard]] bool is_pass_due(const BacklogPass& pass) const;
   // Plans the next members of `file_id_sets`, and starts over at the end.
-  Task<> advance_pass(BacklogPass& pass, std::span<const FileIdSet* const> file_id_sets);
+  Task<> advance_pass(BacklogPass& pass, std::span<const FileIdSource* const> file_id_sets);
   void update_copying_files();
   void remove_expired_rejections();
 

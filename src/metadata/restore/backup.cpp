@@ -1,7 +1,7 @@
 #include "metadata/restore/backup.h"
 
+#include "metadata/disk/image.h"
 #include "metadata/state/snapshot.h"
-#include "metadata/state/state.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kRestoreTimeGap = std::chrono::years(2);
 // Leaves 92 of the 292 representable years of cluster time for operation.
 constexpr uint32_t kMaxRestoreNumber = 100;
+constexpr size_t kBytesPerChangedFile = 128;
 
 Status remove_all_clients(State& state) {
   stored::Record record;
@@ -81,7 +82,10 @@ Result<stored::Settings> read_settings(const journal::Backup& backup) {
     }
     return {};
   };
-  if (std::string_view snapshot = backup.state(); !snapshot.empty()) {
+  if (is_image_or_marker(backup.state())) {
+    ASSIGN_OR_RETURN(const stored::CheckpointHeader header, read_image_header(backup.state()));
+    settings = header.settings();
+  } else if (std::string_view snapshot = backup.state(); !snapshot.empty()) {
     ASSIGN_OR_RETURN(const std::string_view first_record, take_snapshot_record(snapshot));
     RETURN_IF_ERROR(read_record(first_record));
   }
@@ -94,8 +98,17 @@ Result<std::string> prepare_restored_state(const journal::Backup& backup,
                                            int64_t wall_time_ns) {
   State state;
   RETURN_IF_ERROR(restore_snapshot(backup.state(), state));
+  RETURN_IF_ERROR(advance_restored_state(state, backup, restore, wall_time_ns,
+                                         [](size_t /*size*/) { return Status(); }));
+  return serialize_snapshot(state);
+}
+
+Status advance_restored_state(State& state, const journal::Backup& backup,
+                              const pb::RestoreIdentity& restore, int64_t wall_time_ns,
+                              absl::FunctionRef<Status(size_t)> count_change) {
   for (const std::string& record : backup.records()) {
     RETURN_IF_ERROR(apply_serialized_record(state, record));
+    RETURN_IF_ERROR(count_change(record.size()));
   }
   const uint32_t previous_number = state.settings.restore().number();
   if (restore.number() <= previous_number || restore.number() > kMaxRestoreNumber) {
@@ -119,12 +132,14 @@ Result<std::string> prepare_restored_state(const journal::Backup& backup,
     file.placement.epoch += gap_count * kRestoreEpochGap;
     file.change_count = restore.number() * kRestoreIdGap;  // Above every view of a surviving mount.
     file.has_stale_batches |= !std::exchange(file.aborted_layout_ids, {}).empty();
+    state.file_ids_with_aborts.set_membership(file_id, false);
+    RETURN_IF_ERROR(count_change(kBytesPerChangedFile));
   }
   state.replica_merges.clear();
   state.settings.set_time_ceiling(state.settings.time_ceiling() +
                                   gap_count * kRestoreTimeGap.count());
   extend_trash_retention(state, wall_time_ns);
-  return serialize_snapshot(state);
+  return {};
 }
 
 }  // namespace leasefs::metadata

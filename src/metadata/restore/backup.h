@@ -5,7 +5,7 @@
 
 #include "common/result.h"
 #include "journal/entry.pb.h"
-#include "metadata/state/state.pb.h"
+#include "metadata/state/state.h"
 
 namespace leasefs::metadata {
 
@@ -22,5 +22,10 @@ Result<stored::Settings> read_settings(const journal::Backup& backup);
 Result<std::string> prepare_restored_state(const journal::Backup& backup,
                                            const pb::RestoreIdentity& restore,
                                            int64_t wall_time_ns = 0);
+// The same for `state`, which must be that of the snapshot or checkpoint in `backup`. It calls
+// `count_change` between changes, with their approximate sizes.
+Status advance_restored_state(State& state, const journal::Backup& backup,
+                              const pb::RestoreIdentity& restore, int64_t wall_time_ns,
+                              absl::FunctionRef<Status(size_t)> count_change);
 
 }  // namespace leasefs::metadata

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/task_group.h"
+#include "metadata/disk/prefetch.h"
 #include "metadata/placement/file_scan.h"
 
 namespace leasefs::metadata {
@@ -11,6 +12,7 @@ namespace {
 // A page needs the indexes of its replicas, which may have to be rebuilt from their logs.
 constexpr Duration kInventoryTimeout = 30min;
 // A server with fewer listed entries gets its next request, so that all servers work at once.
+constexpr size_t kFilesPerWindow = 2048;
 constexpr size_t kNamesPerPage = 512;
 constexpr size_t kMinBufferedEntryCount = 1024;
 constexpr FileId kEndOfInventory = UINT64_MAX;
@@ -82,12 +84,8 @@ Task<Status> RestoreFinisher::fetch_page(Source& source) {
 // Merges the sorted inventories and the files of the backup, a window of file ids at a time.
 Task<Status> RestoreFinisher::decide_files() {
   ScanPacer pacer(term_.runtime);
-  std::deque<FileId> backup_ids;
-  for (FileId file_id = 0; (file_id = term_.state.files.find_next(file_id)) != 0;) {
-    backup_ids.push_back(file_id);
-    if (pacer.count_stripes(1)) co_await pacer.pause_scan();
-  }
-  progress_.set_backup_file_count(backup_ids.size());
+  const IdMap<File>& files = term_.state.files;
+  progress_.set_backup_file_count(files.size());
   for (FileId last_id = 0; last_id != kEndOfInventory;) {
     TaskGroup fetches(term_.runtime);
     for (auto& [server_id, source] : sources_) {
@@ -97,10 +95,22 @@ Task<Status> RestoreFinisher::decide_files() {
       }
     }
     CO_RETURN_IF_ERROR(co_await fetches.finish());
-    last_id = kEndOfInventory;
+    FileId backup_id = std::exchange(last_id, kEndOfInventory);
     for (const auto& [id, source] : sources_) last_id = std::min(last_id, source.last_file_id);
 
     std::map<FileId, std::vector<ReportedReplica>> window;
+    const auto touch_files = [&] {
+      FileId id = backup_id;
+      for (size_t count = 0;
+           count < kFilesPerWindow && (id = files.find_next(id)) != 0 && id <= last_id; ++count) {
+        touch_inode(term_.state, id);
+      }
+    };
+    co_await prefetch_state(term_.runtime, term_.state, touch_files);
+    while ((backup_id = files.find_next(backup_id)) != 0 && backup_id <= last_id) {
+      window.try_emplace(backup_id);
+      if (window.size() == kFilesPerWindow) last_id = backup_id;
+    }
     for (auto& [server_id, source] : sources_) {
       for (auto& entries = source.entries; !entries.empty() && entries[0].file_id() <= last_id;
            entries.pop_front()) {
@@ -108,10 +118,6 @@ Task<Status> RestoreFinisher::decide_files() {
         replicas.push_back({server_id, std::move(entries[0])});
       }
       if (pacer.count_stripes(kMinBufferedEntryCount)) co_await pacer.pause_scan();
-    }
-    for (; !backup_ids.empty() && backup_ids[0] <= last_id; backup_ids.pop_front()) {
-      window.try_emplace(backup_ids[0]);
-      if (pacer.count_stripes(1)) co_await pacer.pause_scan();
     }
     for (const auto& [file_id, replicas] : window) {
       decide_file(file_id, replicas);
@@ -156,8 +162,13 @@ Task<> RestoreFinisher::remove_lost_names() {
     const auto [directory_id, prefix] = std::move(directories.back());
     directories.pop_back();
     std::vector<std::pair<std::string, FileId>> lost_entries;
-    for (auto page = state.entries.list_entries(directory_id, "", kNamesPerPage); !page.empty();
-         page = state.entries.list_entries(directory_id, page.back().name, kNamesPerPage)) {
+    for (std::string last_name;;) {
+      co_await prefetch_state(term_.runtime, state, [&, id = directory_id] {
+        touch_directory_page(state, id, last_name, kNamesPerPage);
+      });
+      const auto page = state.entries.list_entries(directory_id, last_name, kNamesPerPage);
+      if (page.empty()) break;
+      last_name = page.back().name;
       for (const auto& [name, file_id] : page) {
         if (state.lost_files.contains(file_id)) {
           lost_entries.emplace_back(name, file_id);

@@ -5,22 +5,6 @@
 namespace leasefs::metadata {
 namespace {
 
-// After a failover all servers list their replicas at once. This many files per round of heartbeats
-// take about a tenth of a core.
-constexpr size_t kListedFilesPerRound = 32'768;
-
-bool matches_placement(const State& state, ServerId server_id, const pb::StoredReplica& stored) {
-  const File* file = state.find_file(stored.file_id());
-  if (file == nullptr || stored.epoch() != file->placement.epoch ||
-      stored.stripe() >= file->stripes.size()) {
-    return false;
-  }
-  const StripePlacement stripe = file->placement.stripes[stored.stripe()];
-  const auto* replica = find_replica(stripe, server_id);
-  return replica != nullptr && replica->state == stored.state() &&
-         replica->shard_index == stored.shard_index();
-}
-
 // Without a listing, it would count as a mirror of all that was stored under its name meanwhile.
 Status check_new_owner(const pb::Register::Request& request) {
   if (request.needs_listing()) return {};
@@ -118,21 +102,12 @@ Result<pb::Heartbeat::Reply> ControlService::process_heartbeat(const Caller& cal
   for (const pb::ReplicaReport& report : request.reports()) repair_.process_report(report);
   for (FileId file_id : repair_.take_report_requests(server_id))
     updates_.queue_file(server_id, file_id);
-  // Any other id comes from a journal that this one has replaced; its data is not ours to delete.
-  const auto is_issued = [this](FileId file_id) { return file_id < term_.state.next_id; };
-  for (FileId file_id : request.stored_file_ids()) {
-    if (is_issued(file_id)) updates_.queue_file(server_id, file_id);
-  }
-  for (const pb::StoredReplica& replica : request.stored_replicas()) {
-    if (is_issued(replica.file_id()) && !matches_placement(term_.state, server_id, replica)) {
-      updates_.queue_file(server_id, replica.file_id());
-    }
-  }
+  listings_.check_listing(server_id, request);
   pb::Heartbeat::Reply reply;
   reply.set_term(term_.number);
   reply.set_serve_until(servers_.record_heartbeat(server_id, request));
   fences_.encode_pending_fences(server_id, *reply.mutable_fences());
-  reply.set_listing_page_size(kListedFilesPerRound / servers_.get_servers().size());
+  reply.set_listing_page_size(listings_.get_page_size(servers_.get_servers().size()));
   reply.set_scrub_id(term_.state.settings.scrub_id());
   reply.set_copy_bytes_per_second(term_.state.settings.copy_bytes_per_second());
   reply.set_scrub_bytes_per_second(term_.state.settings.scrub_bytes_per_second());

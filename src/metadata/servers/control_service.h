@@ -4,7 +4,7 @@
 #include "metadata/layout/fences.h"
 #include "metadata/placement/repair.h"
 #include "metadata/restore/server_list_copies.h"
-#include "metadata/servers/update_stream.h"
+#include "metadata/servers/listing_checker.h"
 #include "metadata/sessions.h"
 
 namespace leasefs::metadata {
@@ -36,6 +36,7 @@ class ControlService {
   ReplicaTracker& tracker_;
   UpdateStream& updates_;
   Repair& repair_;
+  ListingChecker listings_{term_, updates_};
   ServerListCopies server_list_copies_{term_, servers_};
 };
 

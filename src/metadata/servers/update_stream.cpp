@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "metadata/disk/prefetch.h"
 #include "metadata/placement/file_scan.h"
 #include "metadata/placement/replica_size_limit.h"
 
@@ -312,7 +313,7 @@ Task<> UpdateStream::run_deferred_resyncs() {
 
 void UpdateStream::advance_listing(ServerId server_id, size_t max_file_count) {
   Stream& stream = streams_[server_id - 1];
-  const FileIdSet& file_ids = term_.state.replicas.get_replicas(server_id).file_ids;
+  const FileIdSource& file_ids = term_.state.replicas.get_replicas(server_id).file_ids;
   term_.runtime.reach_fault_point("listing_page");
   while (stream.dirty_file_ids.size() < max_file_count) {
     stream.last_listed_id = file_ids.find_next(stream.last_listed_id);
@@ -389,6 +390,11 @@ Task<> UpdateStream::poll_replicas() {
 Task<> UpdateStream::send_updates(ServerId server_id, rpc::ChannelPointer channel) {
   Stream& stream = streams_[server_id - 1];
   while (channel->is_open() && stream.has_work()) {
+    if (const auto touch = [&] { touch_next_update(server_id); };
+        needs_prefetch(term_.state, touch)) {
+      co_await prefetch_state(term_.runtime, term_.state, touch);
+      if (!channel->is_open()) break;
+    }
     if (stream.listing == Listing::kRunning) {
       const auto permit = co_await listing_mutex_.acquire();
       co_await sleep_for(term_.runtime, kListingPause);
@@ -413,6 +419,21 @@ Task<> UpdateStream::send_updates(ServerId server_id, rpc::ChannelPointer channe
     co_await sleep_for(term_.runtime, kUpdateRetryDelay);
   }
   if (stream.sending_channel == channel.get()) stream.sending_channel = nullptr;
+}
+
+void UpdateStream::touch_next_update(ServerId server_id) const {
+  const Stream& stream = streams_[server_id - 1];
+  size_t count = term_.runtime.get_size_limit(kFilesPerUpdate);
+  for (auto next = stream.dirty_file_ids.begin(); count > 0 && next != stream.dirty_file_ids.end();
+       ++next, --count) {
+    std::ignore = term_.state.find_file(*next);
+  }
+  if (stream.listing != Listing::kRunning) return;
+  const FileIdSource& file_ids = term_.state.replicas.get_replicas(server_id).file_ids;
+  for (FileId id = stream.last_listed_id; count > 0 && (id = file_ids.find_next(id)) != 0;
+       --count) {
+    std::ignore = term_.state.find_file(id);
+  }
 }
 
 pb::UpdateReplicas::Request UpdateStream::take_update(ServerId server_id) {

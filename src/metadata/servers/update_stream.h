@@ -62,6 +62,8 @@ class UpdateStream {
   Task<> poll_replicas();
 
   Task<> send_updates(ServerId server_id, rpc::ChannelPointer channel);
+  // Looks up the files that take_update() will need.
+  void touch_next_update(ServerId server_id) const;
   pb::UpdateReplicas::Request take_update(ServerId server_id);
   // Each returns the number of stripe records that it has encoded.
   size_t encode_file(ServerId server_id, FileId file_id, pb::FileUpdate& update);

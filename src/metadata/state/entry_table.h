@@ -1,11 +1,12 @@
-// The names of all directories.
+// The names of all directories. With a Pager, it holds only the changed ones and a cache.
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
-#include <string>
-#include <vector>
+#include <array>
 
+#include "metadata/state/pager.h"
 #include "protocol/limits.h"
 
 namespace leasefs::metadata {
@@ -26,10 +27,26 @@ class EntryTable {
   // A `file_id` of 0 removes the entry.
   void set_entry(FileId directory_id, std::string_view name, FileId file_id);
 
- private:
-  using Names = absl::btree_map<std::string, FileId>;
+  // As in IdMap.
+  void attach_pager(Pager& pager) { pager_ = &pager; }
+  void encode_changes(BatchEncoder& batch) const;
+  void start_generation() { saving_ = std::exchange(changed_, {}); }
+  void finish_saving() { saving_.clear(); }
+  // Drops the older half of the cached lookups if there are more than `max_count`.
+  void evict_lookups(size_t max_count);
 
-  absl::btree_map<FileId, Names> directories_;  // Without the empty ones.
+ private:
+  // With a Pager, an id of 0 stands for a removed name.
+  using Names = absl::btree_map<std::string, FileId>;
+  using Directories = absl::btree_map<FileId, Names>;
+
+  [[nodiscard]] FileId find_stored_entry(FileId directory_id, std::string_view name) const;
+
+  Directories changed_;
+  Directories saving_;  // The changes that a checkpoint is storing.
+  Pager* pager_ = nullptr;
+  // By key, the results of recent and of earlier reads, also the negative ones.
+  mutable std::array<absl::flat_hash_map<std::string, FileId>, 2> lookups_;
 };
 
 }  // namespace leasefs::metadata

@@ -76,7 +76,6 @@ class RecordApplier {
   void append_records(File& file, StripeRecord record, std::span<const IndexedCount> stripes);
   // Calls `change`, which may raise the stripe's version or alter the states of its replicas.
   void change_stripe(File& file, uint32_t stripe, absl::FunctionRef<void()> change);
-  Result<Placement> decode_checked_placement(const pb::Placement& message) const;
   // Add and remove the file's stripes in the replica index, the ring table and namespace_bytes.
   void add_stripes(const File& file);
   void remove_stripes(const File& file);

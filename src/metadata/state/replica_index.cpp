@@ -66,7 +66,10 @@ uint64_t estimate_replica_bytes(const File& file, uint32_t stripe) {
 }
 
 void ReplicaIndex::set_failure_domain(ServerId id, const std::string& name) {
-  servers_.resize(std::max<size_t>(servers_.size(), id));
+  while (servers_.size() < id) {
+    ServerFileSet& file_ids = servers_.emplace_back().replicas.file_ids;
+    if (pager_ != nullptr) file_ids.attach_pager(*pager_, servers_.size());
+  }
   ServerEntry& server = servers_[id - 1];
   const uint32_t index =
       name.empty() ? UINT32_MAX - id
@@ -165,7 +168,12 @@ void ReplicaIndex::count_stripe(const File& file, uint32_t stripe, const StripeP
   const int64_t syncing_count =
       std::ranges::count(replicas, pb::REPLICA_SYNCING, &ReplicaPlacement::state);
   syncing_replica_count_ += sign * syncing_count;
-  if (file.stripes[stripe].version == 0) return;
+  const bool has_data = file.stripes[stripe].version > 0;
+  if (!has_data && is_stripe_regular(file, placement)) return;
+  for (const ReplicaPlacement& replica : replicas) {
+    servers_[replica.server_id - 1].replicas.used_stripe_count += sign;
+  }
+  if (!has_data) return;
   const ReplicaSize size = SizeEstimator(file).estimate_size(stripe);
   ReplicaSet set{.scheme = file.placement.scheme};
   for (const ReplicaPlacement& replica : replicas) {
@@ -178,21 +186,21 @@ void ReplicaIndex::count_stripe(const File& file, uint32_t stripe, const StripeP
   count_replica_set(std::move(set), sign);
 }
 
-void ReplicaIndex::count_replica_set(ReplicaSet set, int sign) {
+void ReplicaIndex::count_replica_set(ReplicaSet set, int64_t stripe_count) {
   if (!set.scheme.is_erasure_coded())
     std::ranges::sort(set.replicas, {}, &ReplicaPlacement::server_id);
   const auto add_to = [&](absl::flat_hash_map<ReplicaSet, uint64_t>& counts) {
     const auto entry = counts.try_emplace(set).first;
-    entry->second += sign;
+    entry->second += stripe_count;
     if (entry->second == 0) counts.erase(entry);
   };
   if (count_shards(set.scheme, set.replicas, &ReplicaPlacement::is_in_sync) <
       set.scheme.get_replica_count()) {
-    underreplicated_stripe_count_ += sign;
+    underreplicated_stripe_count_ += stripe_count;
     add_to(underreplicated_counts_);
     return;
   }
-  count_colocation(set, sign);
+  count_colocation(set, stripe_count);
   for (const ReplicaPlacement& replica : set.replicas) {
     add_to(servers_[replica.server_id - 1].stripe_counts);
   }

@@ -11,20 +11,24 @@
 #include <deque>
 
 #include "metadata/state/allocation.h"
-#include "metadata/state/file_id_set.h"
 #include "metadata/state/full_set.h"
+#include "metadata/state/server_file_set.h"
 
 namespace leasefs::metadata {
 
 struct File;
+namespace stored {
+class ReplicaTotals;
+}
 
 // Estimates the stored size of one replica from the size and the allocation of its file, as if
 // holes were spread evenly; 0 for a stripe without data.
 uint64_t estimate_replica_bytes(const File& file, uint32_t stripe);
 
 struct ServerReplicas {
-  FileIdSet file_ids;          // The files with a used stripe on this server; see is_stripe_used().
-  uint64_t replica_count = 0;  // With data.
+  ServerFileSet file_ids;  // The files with a used stripe on this server; see is_stripe_used().
+  uint64_t used_stripe_count = 0;
+  uint64_t replica_count = 0;       // With data.
   absl::uint128 logical_bytes = 0;  // With holes, and before compression.
   absl::uint128 estimated_bytes = 0;
   // Erasure-coded files have the index 0.
@@ -73,6 +77,15 @@ class ReplicaIndex {
   // Counts those of them for which has_enough_sources() is false, in a similar time.
   [[nodiscard]] uint64_t count_unreadable_stripes(absl::FunctionRef<bool(ServerId)> is_up) const;
 
+  // For checkpoints; see replica_totals.cpp.
+  void attach_pager(Pager& pager);
+  void visit_file_sets(absl::FunctionRef<void(ServerFileSet&)> visit);
+  void encode_totals(stored::ReplicaTotals& totals) const;
+  // The index must have its servers, and no file.
+  Status decode_totals(const stored::ReplicaTotals& totals);
+  // Afterwards the index holds no pointer to a file.
+  void count_growths() const;
+
  private:
   // The in-sync replicas of a stripe. Mirrors are sorted.
   struct ReplicaSet {
@@ -105,15 +118,15 @@ class ReplicaIndex {
 
   void count_resize(const CountedSize& counted) const;
   void count_growth(FileId file_id) const;
-  void count_growths() const;
-  // In all three, `sign` is 1 to add and -1 to remove.
+  // In both, `sign` is 1 to add and -1 to remove.
   void count_file(const File& file, int sign);
   void count_stripe(const File& file, uint32_t stripe, const StripePlacement& placement, int sign);
-  void count_replica_set(ReplicaSet set, int sign);
+  void count_replica_set(ReplicaSet set, int64_t stripe_count);
   // Adds `stripe_count`, which may be negative, to the counts of colocated stripes if `set` is one.
   void count_colocation(const ReplicaSet& set, int64_t stripe_count);
   [[nodiscard]] bool are_groups_current(const ServerRing& ring, RedundancyScheme scheme) const;
 
+  Pager* pager_ = nullptr;
   mutable std::deque<ServerEntry> servers_;
   // Counting a growth takes a pass over the file's stripes, so it waits until the counts are used.
   mutable absl::flat_hash_map<FileId, CountedSize> grown_files_;

@@ -52,12 +52,10 @@ void encode_released_ranges(const ReleasedRanges& ranges, stored::ReleasedRanges
   if (!ranges.exclusive.is_empty()) *message.mutable_exclusive() = encode_range(ranges.exclusive);
 }
 
-// The first file with a ring stores it, and adds it to `ring_ids`.
-void encode_file(const File& file, absl::flat_hash_set<uint64_t>& ring_ids, stored::File& message) {
-  const auto& ring = file.placement.stripes.get_ring();
-  const bool is_new_ring = ring != nullptr && ring_ids.insert(ring->get_id()).second;
-  *message.mutable_placement() = encode_placement(
-      file.placement, is_new_ring ? PlacementForm::kCompact : PlacementForm::kWithRingId);
+}  // namespace
+
+void encode_file(const File& file, PlacementForm form, stored::File& message) {
+  *message.mutable_placement() = encode_placement(file.placement, form);
   pb::FileView& view = *message.mutable_view() = encode_view(file);
   const auto entries = file.stripes.get_entries();
   const bool has_gaps = std::cmp_less(entries.size(), view.stripe_versions_size());
@@ -91,6 +89,9 @@ void encode_file(const File& file, absl::flat_hash_set<uint64_t>& ring_ids, stor
   for (LayoutId layout_id : file.aborted_layout_ids) message.add_aborted_layout_ids(layout_id);
 }
 
+namespace {
+
+// The first file with a ring stores it.
 void write_inodes(const State& state, SnapshotWriter& writer) {
   absl::flat_hash_set<uint64_t> ring_ids;
   for (FileId file_id = 0; (file_id = state.inodes.find_next(file_id)) != 0;) {
@@ -101,7 +102,11 @@ void write_inodes(const State& state, SnapshotWriter& writer) {
       stored::CreateInode& creation = *writer.add_mutation().mutable_create_inode();
       *creation.mutable_attributes() = inode.attributes;
       if (inode.is_regular()) {
-        encode_file(state.files.at(file_id), ring_ids, *creation.mutable_file());
+        const File& file = state.files.at(file_id);
+        const auto& ring = file.placement.stripes.get_ring();
+        const bool is_new_ring = ring != nullptr && ring_ids.insert(ring->get_id()).second;
+        encode_file(file, is_new_ring ? PlacementForm::kCompact : PlacementForm::kWithRingId,
+                    *creation.mutable_file());
       }
     }
     for (const auto& [name, value] : inode.extended_attributes) {
@@ -209,9 +214,7 @@ void write_retentions(const State& state, SnapshotWriter& writer) {
   }
 }
 
-}  // namespace
-
-std::string serialize_snapshot(const State& state) {
+std::string serialize_records(const State& state, bool includes_inodes) {
   SnapshotWriter writer(state.next_id);
   *writer.add_mutation().mutable_set_settings() = state.settings;
   for (const stored::Server& server : state.servers) {
@@ -221,8 +224,10 @@ std::string serialize_snapshot(const State& state) {
   for (const stored::Fence& fence : state.fences) {
     *writer.add_mutation().mutable_add_fence() = fence;
   }
-  write_inodes(state, writer);
-  write_entries(state, writer);
+  if (includes_inodes) {
+    write_inodes(state, writer);
+    write_entries(state, writer);
+  }
   write_policies(state, writer);
   write_clients(state, writer);
   write_locks(state, writer);
@@ -232,6 +237,16 @@ std::string serialize_snapshot(const State& state) {
     *writer.add_mutation().mutable_add_command_reply() = reply;
   }
   return writer.finish_snapshot();
+}
+
+}  // namespace
+
+std::string serialize_snapshot(const State& state) {
+  return serialize_records(state, /*includes_inodes=*/true);
+}
+
+std::string serialize_resident_records(const State& state) {
+  return serialize_records(state, /*includes_inodes=*/false);
 }
 
 Result<std::string_view> take_snapshot_record(std::string_view& bytes) {

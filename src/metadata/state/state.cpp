@@ -30,7 +30,7 @@ std::vector<const Layout*> State::prefetch_layouts(
 
 bool State::is_drained(ServerId id) const {
   const stored::Server& server = get_server(id);
-  return server.is_draining() && replicas.get_replicas(id).file_ids.is_empty() &&
+  return server.is_draining() && replicas.get_replicas(id).used_stripe_count == 0 &&
          list_written_files(id).empty();
 }
 

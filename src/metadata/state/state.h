@@ -176,7 +176,10 @@ struct State {
   State();
 
   [[nodiscard]] const Inode* find_inode(FileId id) const { return find_value(inodes, id); }
-  [[nodiscard]] const File* find_file(FileId id) const { return find_value(files, id); }
+  [[nodiscard]] const File* find_file(FileId id) const {
+    const Inode* inode = pager != nullptr ? inodes.find_cached_object(id) : nullptr;
+    return inode != nullptr && !inode->is_regular() ? nullptr : find_value(files, id);
+  }
   [[nodiscard]] const Layout* find_layout(LayoutId id) const { return find_value(layouts, id); }
   [[nodiscard]] const Client* find_client(ClientId id) const { return find_value(clients, id); }
   [[nodiscard]] bool has_server(ServerId id) const { return id >= 1 && id <= servers.size(); }
@@ -192,6 +195,8 @@ struct State {
   [[nodiscard]] std::vector<const Layout*> prefetch_layouts(
       const absl::btree_set<LayoutId>& layout_ids) const;
 
+  // Null if everything is in memory. The tables refer to it; see checkpoint.h.
+  std::unique_ptr<Pager> pager;
   uint32_t format_version = 0;  // Of the last record.
   stored::Settings settings;
   // The source of file, client, layout and fence ids, and of incarnations.
@@ -274,6 +279,9 @@ Status apply_serialized_record(State& state, std::string_view bytes);
 // True if `client` has a layout of `file`; with `needs_data_access`, one that may read or write.
 bool has_open_handle(const State& state, const Client& client, const File& file,
                      bool needs_data_access);
+
+// The result has no losses, and is in none of the indexes of `state`.
+Result<File> decode_file(const State& state, FileId file_id, const stored::File& message);
 
 // Returns the inode that the directory and name of `entry` lead to, or 0.
 FileId find_entry(const State& state, const stored::Entry& entry);

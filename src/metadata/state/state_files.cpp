@@ -76,9 +76,20 @@ Result<std::vector<IndexedCount>> decode_batch_counts(const stored::Commit& comm
   return counts;
 }
 
+Result<Placement> decode_checked_placement(const State& state, const pb::Placement& message) {
+  for (const auto* server_ids : {&message.server_ids(), &message.ring().server_ids()}) {
+    for (const ServerId server_id : *server_ids) {
+      if (state.has_server(server_id)) continue;
+      return make_error(ErrorCode::kCorrupt, "a placement names the unknown server {}", server_id);
+    }
+  }
+  const SharedRing* shared = find_value(state.rings, message.ring().ring_id());
+  return decode_placement(message, shared != nullptr ? shared->ring : nullptr);
+}
+
 }  // namespace
 
-Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
+Result<File> decode_file(const State& state, FileId file_id, const stored::File& message) {
   File file{.id = file_id,
             .size = message.view().size(),
             .change_count = message.view().change_count(),
@@ -92,13 +103,18 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
             .fenced = decode_released_ranges(message.fenced()),
             .fence_id = message.fence_id()};
   file.allocation = {message.hole_bytes(), message.saved_bytes(), message.excess_bytes()};
-  ASSIGN_OR_RETURN(file.placement, decode_checked_placement(message.placement()));
+  ASSIGN_OR_RETURN(file.placement, decode_checked_placement(state, message.placement()));
   if (message.mirror_count() != 0 && !file.placement.scheme.is_erasure_coded()) {
     file.placement.scheme = RedundancyScheme::create_mirrored(message.mirror_count());
   }
   file.aborted_layout_ids.insert(message.aborted_layout_ids().begin(),
                                  message.aborted_layout_ids().end());
   RETURN_IF_ERROR(decode_stripes(message, file));
+  return file;
+}
+
+Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
+  ASSIGN_OR_RETURN(File file, decode_file(state_, file_id, message));
   load_losses(file, message);
   add_stripes(file);
   state_.file_ids_with_records.set_membership(file_id, has_records(file));
@@ -167,17 +183,6 @@ void RecordApplier::append_records(File& file, StripeRecord record,
     __builtin_prefetch(&stripe->records.emplace_back(row, entry.count) + kRecordsPerCacheLine, 1);
     if (needs_padding) pad_legacy_stripe(file, entry.index, *stripe);
   }
-}
-
-Result<Placement> RecordApplier::decode_checked_placement(const pb::Placement& message) const {
-  for (const auto* server_ids : {&message.server_ids(), &message.ring().server_ids()}) {
-    for (const ServerId server_id : *server_ids) {
-      if (state_.has_server(server_id)) continue;
-      return make_error(ErrorCode::kCorrupt, "a placement names the unknown server {}", server_id);
-    }
-  }
-  const SharedRing* shared = find_value(state_.rings, message.ring().ring_id());
-  return decode_placement(message, shared != nullptr ? shared->ring : nullptr);
 }
 
 Status RecordApplier::commit_transaction(const stored::Commit& commit) {
@@ -274,7 +279,7 @@ Status RecordApplier::advance_epoch(FileId file_id) {
 
 Status RecordApplier::set_placement(const stored::SetPlacement& change) {
   ASSIGN_OR_RETURN(File * file, get_file(change.file_id()));
-  ASSIGN_OR_RETURN(Placement placement, decode_checked_placement(change.placement()));
+  ASSIGN_OR_RETURN(Placement placement, decode_checked_placement(state_, change.placement()));
   Placement& previous = file->placement;
   // A record before format version 7 has no scheme.
   if (!change.placement().has_scheme() && !previous.scheme.is_erasure_coded()) {

@@ -180,7 +180,7 @@ Status RecordApplier::delete_inode_if_unused(FileId file_id) {
     return make_error(ErrorCode::kCorrupt, "removed directory {} is not empty", file_id);
   }
   if (inode->is_directory()) release_unlinked_inodes(state_, file_id, effects_);
-  File* file = find_value(state_.files, file_id);
+  File* file = inode->is_regular() ? &state_.files.at(file_id) : nullptr;
   if ((file != nullptr && !file->layout_ids.empty()) || state_.trash.has_inode(file_id)) return {};
   state_.usage.remove_charge(compute_charge(state_, file_id));
   remove_inode_policies(*inode);

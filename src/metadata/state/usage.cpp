@@ -1,9 +1,10 @@
 #include "metadata/state/usage.h"
 
-#include <absl/hash/hash.h>
+#include <sodium.h>
 
 #include <ranges>
 
+#include "metadata/state/object_codec.h"
 #include "metadata/state/state.h"
 
 namespace leasefs::metadata {
@@ -16,6 +17,16 @@ FileId find_charged_directory(const State& state, const Inode& inode) {
   if (!inode.is_directory() && inode.link_count > 0) return inode.name_counts.begin()->first;
   const FileId* directory_id = find_value(state.usage.unlinked_file_directories, inode.get_id());
   return directory_id != nullptr ? *directory_id : 0;
+}
+
+// Checkpoints store it, so it must be equal in every process.
+uint64_t compute_link_digest(FileId file_id, FileId lower_id, FileId higher_id) {
+  static constexpr std::array<unsigned char, crypto_shorthash_KEYBYTES> kKey{};
+  const std::array ids{file_id, lower_id, higher_id};
+  uint64_t digest = 0;
+  crypto_shorthash(reinterpret_cast<unsigned char*>(&digest),
+                   reinterpret_cast<const unsigned char*>(ids.data()), sizeof(ids), kKey.data());
+  return digest;
 }
 
 }  // namespace
@@ -44,14 +55,15 @@ void UsageTable::remove_charge(Charge charge) {
 }
 
 void UsageTable::add_to_ancestors(FileId directory_id, const Usage& usage) {
-  while (Directory* directory = find_value(directories_, directory_id)) {
+  while (DirectoryUsage* directory = find_value(directories, directory_id)) {
     directory->usage += usage;
     directory_id = directory->parent_id;
   }
 }
 
 void UsageTable::toggle_link_digest(FileId directory_id, uint64_t digest) {
-  while (Directory* directory = digest != 0 ? find_value(directories_, directory_id) : nullptr) {
+  while (DirectoryUsage* directory =
+             digest != 0 ? find_value(directories, directory_id) : nullptr) {
     directory->link_digest ^= digest;
     directory_id = directory->parent_id;
   }
@@ -62,18 +74,18 @@ void UsageTable::toggle_link(FileId file_id, FileId directory_id,
   for (const auto& [lower_id, higher_id] :
        {neighbor_ids, {neighbor_ids.first, directory_id}, {directory_id, neighbor_ids.second}}) {
     if (lower_id == 0 || higher_id == 0) continue;
-    const uint64_t digest = absl::HashOf(file_id, lower_id, higher_id);
+    const uint64_t digest = compute_link_digest(file_id, lower_id, higher_id);
     toggle_link_digest(lower_id, digest);
     toggle_link_digest(higher_id, digest);
   }
 }
 
 bool UsageTable::has_external_links(FileId directory_id) const {
-  return directories_.at(directory_id).link_digest != 0;
+  return directories.at(directory_id).link_digest != 0;
 }
 
 void UsageTable::remove_directory(FileId id) {
-  directories_.erase(id);
+  directories.erase(id);
   set_limits({pb::QUOTA_KIND_DIRECTORY, id}, {});
 }
 
@@ -82,7 +94,7 @@ Status UsageTable::attach_directory(FileId id, FileId parent_id, std::string_vie
     if (ancestor_id != id) continue;
     return make_error(ErrorCode::kCorrupt, "directory {} would be below itself", id);
   }
-  Directory& directory = directories_.at(id);
+  DirectoryUsage& directory = directories.at(id);
   const FileId previous_parent_id = std::exchange(directory.previous_parent_id, 0);
   if (previous_parent_id != 0 &&
       find_quota_directory(previous_parent_id) != find_quota_directory(parent_id)) {
@@ -96,7 +108,7 @@ Status UsageTable::attach_directory(FileId id, FileId parent_id, std::string_vie
 }
 
 void UsageTable::detach_directory(FileId id) {
-  Directory& directory = directories_.at(id);
+  DirectoryUsage& directory = directories.at(id);
   add_to_ancestors(directory.parent_id, -directory.usage);
   toggle_link_digest(directory.parent_id, directory.link_digest);
   directory.previous_parent_id = std::exchange(directory.parent_id, 0);
@@ -113,7 +125,7 @@ void UsageTable::set_limits(QuotaKey key, QuotaLimits limits) {
 
 Usage UsageTable::get_usage(QuotaKey key) const {
   if (key.kind == pb::QUOTA_KIND_DIRECTORY) {
-    const Directory* directory = find_value(directories_, key.id);
+    const DirectoryUsage* directory = find_value(directories, key.id);
     return directory != nullptr ? directory->usage : Usage();
   }
   const Usage* usage = find_value(owners_, key);
@@ -151,14 +163,14 @@ QuotaKeys UsageTable::list_quotas(const Charge& charge) const {
 }
 
 FileId UsageTable::get_parent_id(FileId directory_id) const {
-  const Directory* directory = find_value(directories_, directory_id);
+  const DirectoryUsage* directory = find_value(directories, directory_id);
   return directory != nullptr ? directory->parent_id : 0;
 }
 
 std::optional<std::string> UsageTable::get_path(FileId directory_id) const {
   std::vector<std::string_view> names;
   while (directory_id != kRootId) {
-    const Directory* directory = find_value(directories_, directory_id);
+    const DirectoryUsage* directory = find_value(directories, directory_id);
     if (directory == nullptr) return std::nullopt;
     names.push_back(directory->name);
     directory_id = directory->parent_id;
@@ -166,6 +178,24 @@ std::optional<std::string> UsageTable::get_path(FileId directory_id) const {
   std::string path;
   for (const std::string_view name : std::views::reverse(names)) path.append("/").append(name);
   return path.empty() ? "/" : path;
+}
+
+void UsageTable::encode_totals(stored::UsageTotals& totals) const {
+  *totals.mutable_total() = encode_usage_counts(total_);
+  for (const auto& [key, usage] : owners_) {
+    stored::UsageTotals::Owner& owner = *totals.add_owners();
+    owner.set_kind(key.kind);
+    owner.set_id(key.id);
+    *owner.mutable_usage() = encode_usage_counts(usage);
+  }
+}
+
+void UsageTable::decode_totals(const stored::UsageTotals& totals) {
+  total_ = decode_usage_counts(totals.total());
+  owners_.clear();
+  for (const stored::UsageTotals::Owner& owner : totals.owners()) {
+    owners_[{owner.kind(), owner.id()}] = decode_usage_counts(owner.usage());
+  }
 }
 
 uint64_t get_charged_bytes(const File& file) {

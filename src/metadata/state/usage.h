@@ -11,6 +11,7 @@
 #include <string>
 
 #include "common/result.h"
+#include "metadata/state/id_map.h"
 #include "metadata/state/state.pb.h"
 #include "protocol/limits.h"
 #include "protocol/quota.pb.h"
@@ -19,6 +20,9 @@ namespace leasefs::metadata {
 
 struct File;
 struct State;
+namespace stored {
+class UsageTotals;
+}
 
 struct Usage {
   uint64_t byte_count = 0;
@@ -54,13 +58,24 @@ struct Charge {
   bool operator==(const Charge&) const = default;
 };
 
+struct DirectoryUsage {
+  FileId parent_id = 0;
+  FileId previous_parent_id = 0;  // Set while it is detached.
+  Usage usage;                    // Of all inodes below it.
+  std::string name;
+  // The directories of a file's names form a chain, in the order of their ids. Each pair of
+  // neighbors has a hash, which is XORed into both and their ancestors. So it cancels out in
+  // exactly the directories that are above both.
+  uint64_t link_digest = 0;
+};
+
 class UsageTable {
  public:
   void add_charge(const Charge& charge);
   void remove_charge(Charge charge);
 
   // A new directory is detached. Removing one also removes its limits.
-  void add_directory(FileId id) { directories_.try_emplace(id); }
+  void add_directory(FileId id) { directories.emplace(id, {}); }
   void remove_directory(FileId id);
   // Moves the usage below the directory with it. Fails with kCorrupt if that would form a cycle.
   Status attach_directory(FileId id, FileId parent_id, std::string_view name);
@@ -92,28 +107,21 @@ class UsageTable {
   // From the root, which is "/". Returns nothing for a directory that is not below the root.
   [[nodiscard]] std::optional<std::string> get_path(FileId directory_id) const;
 
+  // For checkpoints, which store the limits and the following two members separately.
+  void encode_totals(stored::UsageTotals& totals) const;
+  void decode_totals(const stored::UsageTotals& totals);
+
+  IdMap<DirectoryUsage> directories;
   // For inodes without a name: find_quota_directory() of their last one, unless that was 0.
   absl::btree_map<FileId, FileId> unlinked_file_directories;
 
  private:
-  struct Directory {
-    FileId parent_id = 0;
-    FileId previous_parent_id = 0;  // Set while it is detached.
-    Usage usage;                    // Of all inodes below it.
-    std::string name;
-    // The directories of a file's names form a chain, in the order of their ids. Each pair of
-    // neighbors has a hash, which is XORed into both and their ancestors. So it cancels out in
-    // exactly the directories that are above both.
-    uint64_t link_digest = 0;
-  };
-
   void add_to_ancestors(FileId directory_id, const Usage& usage);
   void toggle_link_digest(FileId directory_id, uint64_t digest);
   [[nodiscard]] bool has_directory_quotas() const;
 
   Usage total_;
   absl::btree_map<QuotaKey, Usage> owners_;
-  absl::flat_hash_map<FileId, Directory> directories_;
   absl::btree_map<QuotaKey, QuotaLimits> limits_;
   uint64_t scope_version_ = 0;
 };

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "metadata/disk/prefetch.h"
 #include "metadata/namespace/inode_records.h"
 #include "metadata/namespace/permissions.h"
 #include "metadata/quota/quota_checks.h"
@@ -317,6 +318,14 @@ Task<> TrashService::expire_entries() {
     }
     const bool has_more = is_due();
     start = has_more ? *position : TrashTable::ExpiryKey();
+    co_await prefetch_state(term_.runtime, term_.state, [&] { touch_record(term_.state, record); });
+    auto& mutations = *record.mutable_mutations();
+    mutations.erase(std::remove_if(mutations.begin(), mutations.end(),
+                                   [&](const stored::Mutation& mutation) {
+                                     return trash.find_entry(mutation.remove_trash_entry()) ==
+                                            nullptr;
+                                   }),
+                    mutations.end());
     if (!record.mutations().empty()) {
       term_.write_record(std::move(record));
       co_await term_.wait_until_durable();

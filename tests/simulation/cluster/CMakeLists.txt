@@ -1,5 +1,5 @@
 leasefs_add_component(simulated_cluster leasefs_simulation_checkers leasefs_metadata leasefs_data
-  leasefs_client)
+  leasefs_client leasefs_simulated_key_value)
 
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
@@ -19,4 +19,8 @@ math(EXPR coded_seeds_per_core "${seeds_per_core} / 5")
 add_test(NAME simulated_cluster_with_shards
          COMMAND chrt --idle 0 $<TARGET_FILE:leasefs_simulate> --erasure-coding
                  --count-per-job ${coded_seeds_per_core})
-set_tests_properties(simulated_cluster simulated_cluster_with_shards PROPERTIES LABELS exhaustive)
+add_test(NAME simulated_cluster_with_metadata_disks
+         COMMAND chrt --idle 0 $<TARGET_FILE:leasefs_simulate> --metadata-disks
+                 --count-per-job ${coded_seeds_per_core})
+set_tests_properties(simulated_cluster simulated_cluster_with_shards
+                     simulated_cluster_with_metadata_disks PROPERTIES LABELS exhaustive)

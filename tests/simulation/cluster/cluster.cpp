@@ -53,10 +53,13 @@ void Machine::crash_process(CrashKind kind) {
 }
 
 MetadataMachine::MetadataMachine(Simulator& simulator, SimulatedNetwork& network,
-                                 SimulatedStore& store, metadata::MetadataServerOptions options)
+                                 SimulatedStore& store, metadata::MetadataServerOptions options,
+                                 bool has_disk)
     : Machine(simulator, network, options.name, rpc::Role::kServer),
       store_(store.attach_node(get_node())),
-      options_(std::move(options)) {}
+      options_(std::move(options)) {
+  if (has_disk) options_.disk = disk_ = std::make_shared<SimulatedKeyValueStore>();
+}
 
 void MetadataMachine::create_process() {
   server_ = metadata::MetadataServer::start(get_node(), get_network(), store_, metrics_.emplace(),
@@ -64,8 +67,11 @@ void MetadataMachine::create_process() {
                 .value();
 }
 
-void MetadataMachine::destroy_process(CrashKind /*kind*/) {
+void MetadataMachine::destroy_process(CrashKind kind) {
   server_.reset();
+  if (!disk_) return;
+  disk_->clear_cache();
+  if (kind == CrashKind::kPowerLoss) disk_->lose_power(get_node().generate_random());
 }
 
 DataMachine::DataMachine(Simulator& simulator, SimulatedNetwork& network,
@@ -186,13 +192,14 @@ Cluster::Cluster(Simulator& simulator, ClusterOptions options)
       stripe_fence_checker_(simulator, monitor_, report_, kTicketKey),
       operator_link_(operator_node_, network_.attach_node(operator_node_, rpc::Role::kOperator),
                      {options_.session.metadata_addresses}) {
+  if (options_.has_metadata_disks) store_.keep_trimmed_entries();
   for (const std::string& name : options_.session.metadata_addresses) {
     auto server_options = options_.metadata;
     server_options.allows_erasure_coding |= options_.erasure_coding.has_value();
     server_options.name = server_options.listen_address = name;
     metadata_machines_
-        .emplace_back(
-            std::make_unique<MetadataMachine>(simulator, network_, store_, server_options))
+        .emplace_back(std::make_unique<MetadataMachine>(simulator, network_, store_, server_options,
+                                                        options_.has_metadata_disks))
         ->start_process();
   }
   for (const std::string& name : make_names("ds", options_.data_server_count)) {

@@ -13,12 +13,14 @@
 #include "simulation/checkers/replica_checker.h"
 #include "simulation/checkers/stripe_fence_checker.h"
 #include "simulation/disk_provider.h"
+#include "simulation/key_value/key_value_store.h"
 #include "simulation/store.h"
 
 namespace leasefs::simulation {
 
 struct ClusterOptions {
   size_t metadata_server_count = 3;
+  bool has_metadata_disks = false;
   size_t data_server_count = 4;
   size_t disk_count = 1;                           // Of each data server.
   size_t failure_domain_count = 0;                 // 0: one for each data server.
@@ -63,7 +65,10 @@ class Machine {
 class MetadataMachine : public Machine {
  public:
   MetadataMachine(Simulator& simulator, SimulatedNetwork& network, SimulatedStore& store,
-                  metadata::MetadataServerOptions options);
+                  metadata::MetadataServerOptions options, bool has_disk);
+
+  // Null without a disk.
+  [[nodiscard]] const std::shared_ptr<SimulatedKeyValueStore>& get_disk() const { return disk_; }
 
   [[nodiscard]] bool is_active() const { return server_ != nullptr && server_->is_active(); }
 
@@ -73,6 +78,7 @@ class MetadataMachine : public Machine {
 
   journal::Store& store_;
   metadata::MetadataServerOptions options_;
+  std::shared_ptr<SimulatedKeyValueStore> disk_;
   std::optional<prometheus::Registry> metrics_;
   std::unique_ptr<metadata::MetadataServer> server_;
 };

@@ -94,6 +94,9 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, FaultOptions 
     all_faults.insert(all_faults.end(), 2, FAULT(crash_two_data_servers));
     all_faults.insert(all_faults.end(), 2, FAULT(wipe_two_disks));
   }
+  if (cluster.get_options().has_metadata_disks) {
+    all_faults.insert(all_faults.end(), 4, FAULT(replace_metadata_disk));
+  }
 #undef FAULT
   const double probability = random_.draw_value({0.1, 0.3, 1.0});
   while (faults_.empty()) {
@@ -292,6 +295,20 @@ Task<> FaultInjector::block_paths(Machine& machine, std::vector<Machine*> peers)
 
 Task<> FaultInjector::crash_metadata_server() {
   return crash_machines({&draw_metadata_machine()});
+}
+
+// Only the first server's disk is unreliable. It returns empty, or with an earlier content.
+Task<> FaultInjector::replace_metadata_disk() {
+  MetadataMachine& machine = *cluster_.get_metadata_machines().front();
+  SimulatedKeyValueStore::Pairs pairs;
+  if (random_.draw_boolean()) {
+    pairs = machine.get_disk()->get_durable_pairs();
+    co_await sleep_for_fault_duration();
+  }
+  machine.crash_process(draw_crash_kind());
+  machine.get_disk()->replace_pairs(std::move(pairs));
+  co_await sleep_for_fault_duration();
+  machine.start_process();
 }
 
 // The second crash hits the successor in its grace period.

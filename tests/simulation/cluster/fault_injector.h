@@ -72,6 +72,7 @@ class FaultInjector {
   Task<> run_client_action();
 
   Task<> crash_metadata_server();
+  Task<> replace_metadata_disk();
   Task<> crash_successive_metadata_servers();
   Task<> crash_metadata_server_with_client_blocked();
   Task<> crash_all_metadata_servers();

@@ -22,13 +22,14 @@ using Counters = std::map<std::string, uint64_t>;
 struct Child {
   uint64_t seed;
   bool has_erasure_coding;
+  bool has_metadata_disks;
   FILE* counter_file;
 };
 
 [[noreturn]] void run_child(const Child& child) {
   const rlimit limit{kMaxCpuSecondsPerSeed, kMaxCpuSecondsPerSeed};
   setrlimit(RLIMIT_CPU, &limit);
-  RunResult result = run_seed(child.seed, child.has_erasure_coding);
+  RunResult result = run_seed(child.seed, child.has_erasure_coding, child.has_metadata_disks);
   result.violations.resize(std::min(result.violations.size(), kMaxPrintedViolations));
   for (const auto& violation : result.violations)
     fmt::print("seed {}: {}\n", child.seed, violation);
@@ -38,8 +39,8 @@ struct Child {
 
 class SeedRunner {
  public:
-  void start_seed(uint64_t seed, bool has_erasure_coding) {
-    const Child child{seed, has_erasure_coding, std::tmpfile()};
+  void start_seed(uint64_t seed, bool has_erasure_coding, bool has_metadata_disks) {
+    const Child child{seed, has_erasure_coding, has_metadata_disks, std::tmpfile()};
     LEASEFS_CHECK(child.counter_file != nullptr && std::fflush(stdout) == 0);
     const pid_t process_id = fork();
     LEASEFS_CHECK(process_id >= 0);
@@ -85,6 +86,7 @@ int run_program(int argument_count, char** arguments) {
   uint64_t seeds_per_job = 0;
   uint64_t max_failure_count = 20;
   bool has_erasure_coding = false;
+  bool has_metadata_disks = false;
   unsigned job_count = get_usable_core_count();
   CLI::App app("Runs the simulated cluster under random faults.");
   app.add_option("--seed", first_seed, "The first seed");
@@ -93,13 +95,14 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--jobs", job_count, "Parallel processes")->check(CLI::PositiveNumber);
   app.add_option("--max-failures", max_failure_count, "Starts no seed after this many failures");
   app.add_flag("--erasure-coding", has_erasure_coding, "Use shards in place of mirrors");
+  app.add_flag("--metadata-disks", has_metadata_disks, "Keep the metadata in checkpoints");
   CLI11_PARSE(app, argument_count, arguments);
   if (seeds_per_job > 0) seed_count = seeds_per_job * job_count;
 
   SeedRunner runner;
   for (uint64_t index = 0; index < seed_count && runner.get_failure_count() < max_failure_count;
        ++index) {
-    runner.start_seed(first_seed + index, has_erasure_coding);
+    runner.start_seed(first_seed + index, has_erasure_coding, has_metadata_disks);
     if (runner.get_running_count() == job_count) runner.wait_for_seed();
   }
   while (runner.get_running_count() > 0) runner.wait_for_seed();

@@ -6,6 +6,7 @@
 
 #include "simulation/cluster/fault_injector.h"
 #include "simulation/cluster/recovery_checks.h"
+#include "simulation/key_value/state_comparison.h"
 
 namespace leasefs::simulation {
 namespace {
@@ -24,6 +25,7 @@ struct RunKind {
   bool has_regular_writes;
   size_t disk_count;  // Of each data server.
   bool has_erasure_coding;
+  bool has_metadata_disks;
   // The disks are so small that writes wait for space grants or fail. They grow only once every
   // call has returned and every file has been read, and are full again when the files are removed.
   bool has_small_disks = false;
@@ -45,6 +47,12 @@ ClusterOptions draw_cluster_options(Simulator& simulator, RunKind kind, uint64_t
   metadata.move_delay = metadata.repair_delay / 10;  // Most drains of a run outlast it.
   metadata.journal.snapshot_entry_count = random.draw_value({10, 100, 20'000});
   options.metadata_server_count = random.draw_integer(1, 3);
+  if (kind.has_metadata_disks) {
+    options.has_metadata_disks = true;
+    metadata.journal.snapshot_entry_count = random.draw_value({3, 10, 100});
+    metadata.cached_inode_count = random.draw_value({0, 0, 3, 1000});
+    metadata.max_image_bytes = random.draw_value<uint64_t>({0, 0, 700, kMiB});
+  }
   options.data_server_count =
       options.get_scheme().get_replica_count() + random.draw_integer(kind.is_tolerable ? 2 : 0, 3);
   if (options.get_scheme().get_max_replicas_per_domain() > 1 && !kind.is_tolerable) {
@@ -122,11 +130,11 @@ uint64_t get_full_capacity(SimulatedDisk& disk) {
 
 class RandomRun {
  public:
-  RandomRun(uint64_t seed, bool has_erasure_coding)
+  RandomRun(uint64_t seed, bool has_erasure_coding, bool has_metadata_disks)
       : simulator_(seed),
         random_(simulator_.get_random()),
-        kind_{random_.draw_boolean(0.3), random_.draw_boolean(0.03), seed % 4 == 1,
-              seed % 7 < 2 ? 2 + seed % 7 : 1, has_erasure_coding},
+        kind_{random_.draw_boolean(0.3),       random_.draw_boolean(0.03), seed % 4 == 1,
+              seed % 7 < 2 ? 2 + seed % 7 : 1, has_erasure_coding,         has_metadata_disks},
         cluster_(simulator_, draw_cluster_options(simulator_, kind_, seed)),
         workload_(simulator_, recorder_, cluster_.get_report(),
                   draw_workload_options(random_, kind_, cluster_.get_options())) {
@@ -171,6 +179,7 @@ class RandomRun {
       spdlog::info("PHASE {}", name);
       const Status status = run_phase(phase);
       if (!status) report.add_violation("{}: {}", name, status.error().message);
+      if (kind_.has_metadata_disks) check_metadata_disks();
       if (!report.get_violations().empty()) break;
     }
     cluster_.get_replica_checker().check_views_and_outcomes();
@@ -185,6 +194,16 @@ class RandomRun {
       return (this->*phase)();
     } catch (const std::runtime_error& error) {
       return make_error(ErrorCode::kTimeout, "{}", error.what());
+    }
+  }
+
+  void check_metadata_disks() {
+    const std::vector<std::string> entries = cluster_.get_store().list_kept_entries();
+    for (const auto& machine : cluster_.get_metadata_machines()) {
+      const std::string difference = compare_checkpoint_with_journal(*machine->get_disk(), entries);
+      if (difference.empty()) continue;
+      cluster_.get_report().add_violation("the checkpoint of {} differs from the journal in {}",
+                                          machine->get_name(), difference);
     }
   }
 
@@ -344,8 +363,8 @@ class RandomRun {
 
 }  // namespace
 
-RunResult run_seed(uint64_t seed, bool has_erasure_coding) {
-  return RandomRun(seed, has_erasure_coding).run_phases();
+RunResult run_seed(uint64_t seed, bool has_erasure_coding, bool has_metadata_disks) {
+  return RandomRun(seed, has_erasure_coding, has_metadata_disks).run_phases();
 }
 
 }  // namespace leasefs::simulation

@@ -15,6 +15,6 @@ struct RunResult {
 };
 
 // Checks safety while faults occur; then progress, redundancy and the reclamation of space.
-RunResult run_seed(uint64_t seed, bool has_erasure_coding = false);
+RunResult run_seed(uint64_t seed, bool has_erasure_coding = false, bool has_metadata_disks = false);
 
 }  // namespace leasefs::simulation

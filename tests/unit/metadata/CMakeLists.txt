@@ -1,1 +1,1 @@
-leasefs_add_test(metadata leasefs_metadata leasefs_simulation SHARD_COUNT 4)
+leasefs_add_test(metadata leasefs_metadata leasefs_simulated_key_value SHARD_COUNT 4)

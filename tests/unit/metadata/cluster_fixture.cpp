@@ -43,6 +43,12 @@ ClusterFixture::ClusterFixture(int data_server_count, journal::JournalOptions jo
 void ClusterFixture::start_metadata_server(MetadataNode& node) {
   MetadataServerOptions options = options_;
   options.name = options.listen_address = node.node.get_name();
+  // Runs any test with the metadata on disk, and with no cache.
+  if (std::getenv("LEASEFS_TEST_METADATA_DISKS") != nullptr) {
+    if (!node.disk) node.disk = std::make_shared<simulation::SimulatedKeyValueStore>();
+    options.cached_inode_count = options.max_image_bytes = 0;
+  }
+  options.disk = node.disk;
   node.server = get_value(
       MetadataServer::start(node.node, network_.attach_node(node.node, rpc::Role::kServer),
                             store_.attach_node(node.node), node.metrics, options));
@@ -77,7 +83,9 @@ ScriptedClient& ClusterFixture::add_user(uint32_t user_id, std::vector<uint32_t>
 }
 
 ClusterFixture::MetadataNode& ClusterFixture::get_active_node() {
-  const auto is_active = [](const MetadataNode& node) { return node.server->is_active(); };
+  const auto is_active = [](const MetadataNode& node) {
+    return node.server && node.server->is_active();
+  };
   LEASEFS_CHECK(
       simulator_.run_until([&] { return std::ranges::any_of(metadata_nodes_, is_active); }));
   return *std::ranges::find_if(metadata_nodes_, is_active);

@@ -10,6 +10,7 @@
 #include "metadata/metadata_server.h"
 #include "protocol/admin.pb.h"
 #include "protocol/placement.h"
+#include "simulation/key_value/key_value_store.h"
 #include "simulation/store.h"
 #include "unit/metadata/fake_data_server.h"
 #include "unit/metadata/scripted_client.h"
@@ -22,6 +23,7 @@ class ClusterFixture : public testing::Test {
     simulation::Node& node;
     prometheus::Registry metrics;
     std::unique_ptr<MetadataServer> server;
+    std::shared_ptr<simulation::SimulatedKeyValueStore> disk;  // For the next start.
   };
 
   // By default snapshots are frequent, so that a restarted server restores one. The journal starts
@@ -38,6 +40,7 @@ class ClusterFixture : public testing::Test {
   ScriptedClient& add_client(rpc::Role role = rpc::Role::kClient,
                              std::optional<uint32_t> key_user_id = std::nullopt);
   ScriptedClient& add_user(uint32_t user_id, std::vector<uint32_t> group_ids);
+  void start_metadata_server(MetadataNode& node);
   MetadataNode& get_active_node();
   // Kills and restarts the active server, and waits until one is active.
   void fail_over();
@@ -66,9 +69,6 @@ class ClusterFixture : public testing::Test {
   std::deque<FakeDataServer> data_servers_;
   std::deque<ScriptedClient> clients_;
   ScriptedClient* operator_ = nullptr;
-
- private:
-  void start_metadata_server(MetadataNode& node);
 };
 
 }  // namespace leasefs::metadata

@@ -13,7 +13,7 @@ namespace {
 constexpr ServerId kServerCount = 6;
 constexpr ClientId kClientId = 2;
 
-std::set<FileId> list_ids(const FileIdSet& file_ids) {
+std::set<FileId> list_ids(const FileIdSource& file_ids) {
   std::set<FileId> result;
   file_ids.visit_ids([&](FileId id) { result.insert(id); });
   return result;
@@ -40,7 +40,7 @@ Summary read_index(const State& state, absl::FunctionRef<bool(ServerId)> is_up) 
                   .degraded_count = state.replicas.count_degraded_stripes(is_up)};
   for (ServerId id = 1; id <= kServerCount; ++id) {
     const ServerReplicas& replicas = state.replicas.get_replicas(id);
-    if (replicas.file_ids.is_empty()) continue;
+    if (replicas.used_stripe_count == 0) continue;
     summary.file_ids[id] = list_ids(replicas.file_ids);
     summary.loads[id] = {replicas.replica_count, replicas.estimated_bytes, replicas.syncing_bytes};
   }

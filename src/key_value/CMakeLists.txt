@@ -1,0 +1,2 @@
+pkg_check_modules(rocksdb REQUIRED IMPORTED_TARGET rocksdb)
+leasefs_add_component(key_value leasefs_metadata PkgConfig::rocksdb)

@@ -1,0 +1,1 @@
+leasefs_add_component(simulated_key_value leasefs_metadata leasefs_simulation)
