@@ -1,5 +1,7 @@
 #include "metadata/disk/prefetch.h"
 
+#include <absl/strings/str_split.h>
+
 #include "metadata/disk/disk_operation.h"
 #include "metadata/namespace/path_resolution.h"
 
@@ -20,6 +22,25 @@ void warm_store_cache(KeyValueReader& reader, const std::vector<KeyRange>& reads
       std::ignore = reader.read_range(range, ReadMode::kBlocking);
     }
   }
+}
+
+// A faster resolve_path(), without checks. Returns nothing for a path with a symbolic link, "." or
+// "..". Otherwise it returns the last inode that exists, and whether the path names that.
+std::optional<std::pair<const Inode*, bool>> touch_plain_path(const State& state,
+                                                              const pb::Location& location) {
+  const bool starts_at_root = location.base_id() == 0 || location.path().starts_with('/');
+  const Inode* inode = state.find_inode(location.base_id() == 0 ? kRootId : location.base_id());
+  if (inode != nullptr && starts_at_root) inode = state.find_inode(kRootId);
+  for (const absl::string_view name : absl::StrSplit(location.path(), '/', absl::SkipEmpty())) {
+    if (inode == nullptr || !inode->is_directory()) return std::pair(inode, false);
+    if (name == "." || name == "..") return std::nullopt;
+    const Inode* next =
+        state.find_inode(state.entries.find_entry(inode->get_id(), {name.data(), name.size()}));
+    if (next == nullptr) return std::pair(inode, false);
+    if (next->is_symlink()) return std::nullopt;
+    inode = next;
+  }
+  return std::pair(inode, true);
 }
 
 void touch_entry(const State& state, const stored::Entry& entry) {
@@ -72,6 +93,17 @@ Task<> prefetch_next_files(Runtime& runtime, const State& state,
 }
 
 const Inode* touch_location(const State& state, const pb::Location& location, bool may_change) {
+  if (location.path().size() > kMaxPathLength) return nullptr;
+  if (const auto plain = touch_plain_path(state, location)) {
+    const auto [inode, is_named] = *plain;
+    if (inode == nullptr) return nullptr;
+    if (may_change) {
+      touch_inode(state, inode->get_id());
+    } else if (inode->is_regular()) {
+      std::ignore = state.files.find_object(inode->get_id());
+    }
+    return is_named ? inode : nullptr;
+  }
   const Inode* last_inode = nullptr;
   FileId directory_id = 0;
   const auto touch_step = [&](const ResolvedPath& step) {

@@ -138,6 +138,7 @@ Status open_checkpoint(State& state, std::shared_ptr<KeyValueReader> store) {
   }
   attach_empty_store(state, std::move(store));
   state.inodes.adopt_stored_objects(resident.inodes().size(), resident.inodes().end_id());
+  state.pager->stored_end_id = resident.inodes().end_id();
   state.files.adopt_stored_objects(resident.files().size(), resident.files().end_id());
   state.usage.directories.adopt_stored_objects(resident.directories().size(),
                                                resident.directories().end_id());
@@ -209,6 +210,7 @@ std::string encode_state_changes(const State& state, bool includes_resident_stat
 void start_saving_changes(State& state) {
   LEASEFS_CHECK(state.pager->generation++ == state.pager->saved_generation + 1);
   visit_id_maps(state, [](auto& map) { map.start_generation(); });
+  state.pager->stored_end_id = state.inodes.get_end_id();
   state.entries.start_generation();
   state.replicas.visit_file_sets([](ServerFileSet& set) { set.start_generation(); });
 }

@@ -53,7 +53,7 @@ FileId EntryTable::find_entry(FileId directory_id, std::string_view name) const 
       return *file_id;
     }
   }
-  return pager_ != nullptr ? find_stored_entry(directory_id, name) : 0;
+  return may_be_stored(directory_id) ? find_stored_entry(directory_id, name) : 0;
 }
 
 FileId EntryTable::find_stored_entry(FileId directory_id, std::string_view name) const {
@@ -71,7 +71,8 @@ FileId EntryTable::find_stored_entry(FileId directory_id, std::string_view name)
 std::vector<NamedInode> EntryTable::list_entries(FileId directory_id, std::string_view start_after,
                                                  size_t max_count) const {
   std::vector<NamedInode> entries;
-  StoredNames stored_names(pager_, directory_id, std::min(max_count, kMaxStoredPageSize));
+  StoredNames stored_names(may_be_stored(directory_id) ? pager_ : nullptr, directory_id,
+                           std::min(max_count, kMaxStoredPageSize));
   const std::array layers{find_value(saving_, directory_id), find_value(changed_, directory_id)};
   for (std::string name(start_after); entries.size() < max_count;) {
     std::optional<NamedInode> next = stored_names.find_next(name);
@@ -96,7 +97,7 @@ void EntryTable::set_entry(FileId directory_id, std::string_view name, FileId fi
   } else if (names.erase(std::string(name)); names.empty()) {
     changed_.erase(directory_id);
   }
-  if (pager_ == nullptr) return;
+  if (!may_be_stored(directory_id)) return;
   const std::string key = make_entry_key(directory_id, name);
   for (auto& lookups : lookups_) lookups.erase(key);
 }

@@ -40,6 +40,9 @@ class EntryTable {
   using Names = absl::btree_map<std::string, FileId>;
   using Directories = absl::btree_map<FileId, Names>;
 
+  [[nodiscard]] bool may_be_stored(FileId directory_id) const {
+    return pager_ != nullptr && directory_id < pager_->stored_end_id;
+  }
   [[nodiscard]] FileId find_stored_entry(FileId directory_id, std::string_view name) const;
 
   Directories changed_;

@@ -50,6 +50,7 @@ class Pager {
   const State* state;
   uint32_t generation = 1;        // Of the present changes. Each checkpoint starts another.
   uint32_t saved_generation = 0;  // The disk has its changes, and all earlier ones.
+  uint64_t stored_end_id = 0;     // Exceeds the id of every directory that the disk may have.
 
  private:
   template <typename T>
