@@ -64,6 +64,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [acls](acls.md) | ACLs are part of the attributes, and the mode keeps the mask | The results of ext4 in random calls, with no added request to the metadata server |
 | [trash](trash.md) | Removed names are kept by path, outside the namespace | `rm -r` and a replacing rename can be undone, also by a user without a key |
 | [health](health.md) | The active server computes one verdict, and standbys report their progress through etcd | The command, the gauges and the alerts agree |
+| [metadata-on-disk](metadata-on-disk.md) | Checkpoints of the changed objects in RocksDB, and a probe before each handler | 70 bytes of disk per file, in place of 835 of memory |
 
 ## Failures and repair
 
