@@ -38,9 +38,14 @@ Status CheckpointRestore::prepare_state(const journal::Backup& backup,
   RETURN_IF_ERROR(metadata::write_image(backup.state(), *disk_));
   RETURN_IF_ERROR(metadata::open_checkpoint(state_, disk_));
   metadata::StateWriter writer(state_, *disk_);
-  return metadata::advance_restored_state(
+  RETURN_IF_ERROR(metadata::advance_restored_state(
       state_, backup, restore, wall_time_ns,
-      [&](size_t byte_count) { return writer.count_change(byte_count); });
+      [&](size_t byte_count) { return writer.count_change(byte_count); }));
+  namespace_bytes_ = state_.namespace_bytes;
+  if (namespace_bytes_ <= settings_.options.max_image_bytes) return {};
+  ASSIGN_OR_RETURN(auto lock, settings_.lock_data_directory());
+  directory_lock_.emplace(std::move(lock));
+  return {};
 }
 
 Result<std::string> CheckpointRestore::install_state(const journal::LogPosition& position,
@@ -48,10 +53,8 @@ Result<std::string> CheckpointRestore::install_state(const journal::LogPosition&
   metadata::stored::CheckpointHeader header = metadata::make_header(position, disk_id);
   *header.mutable_settings() = state_.settings;
   RETURN_IF_ERROR(metadata::StateWriter(state_, *disk_).write_checkpoint(header));
-  namespace_bytes_ = state_.namespace_bytes;
-  if (namespace_bytes_ <= settings_.options.max_image_bytes) return metadata::encode_image(*disk_);
+  if (!directory_lock_) return metadata::encode_image(*disk_);
 
-  ASSIGN_OR_RETURN(const auto lock, settings_.lock_data_directory());
   const std::filesystem::path target = settings_.get_checkpoint_path();
   state_ = metadata::State();
   disk_.reset();

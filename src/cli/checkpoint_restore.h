@@ -34,6 +34,7 @@ class CheckpointRestore {
   std::shared_ptr<metadata::KeyValueStore> disk_;
   metadata::State state_;
   uint64_t namespace_bytes_ = 0;
+  std::optional<system::FileLock> directory_lock_;  // Held if the state is too large for an image.
 };
 
 }  // namespace leasefs::cli
