@@ -47,7 +47,41 @@ A server refuses a journal that lacks the entry of its checkpoint. Following an 
 
 ## Measurements
 
-MEASUREMENTS
+`leasefs_fill_metadata` added empty files with names of 20 bytes, 100 to a directory. Files with data have two more keys each. The page cache held everything, so no figure
+includes a cold disk.
+
+| | 15 million files, 32 cores | 50 million, on tmpfs, at a load average above 100 |
+| --- | --- | --- |
+| Disk, MiB | 903 to 1,256 | 2,842 |
+| Load time per 5 million files, s | 47, 49, 51 | |
+| From the start to the loaded state, s | 2.5 to 2.9, with etcd's start | 3.6 with etcd's start; 0.05 and 1.1 without |
+| `bench failover --clients 32 --layouts 1000`, s | No result | 1.08, 1.03, 1.03 |
+| Copy to an empty server, s | 52, two at once | 148 |
+| Peak resident size, with a cache that was far from full, MiB | 298 to 512 | 93, 155 |
+
+At 15 million files, on a host with other load, `bench metadata` exceeded a timeout of 22 s in all three runs, and its killed clients probably delayed the later benchmarks. The
+one checkpoint that ran before it stalled for 0.87 s. At 50 million, one run with 512 clients gave 8,700 creates and 36,000 `stat` calls per second on the loaded machine.
+So flat costs of requests are not shown yet.
+
+An empty cluster with 16 data servers on an idle machine with 32 cores, alternating, before the probe got its path for plain names:
+
+| | In memory | On disk |
+| --- | --- | --- |
+| Checkpoint of 4,000 clients and 64 MB, first repeat, s | 0.63, 0.67, 0.68 | 0.67, 0.67, 0.65 |
+| Its second repeat, s | 0.64, 0.75, 0.73 | 0.68, 0.84, 0.82 |
+| Thousands of creates per second, 2,048 clients | 22.7, 21.0, 20.3 | 17.9, 18.3, 17.3 |
+| Thousands of `stat` calls per second | 214, 183, 152 | 116, 131, 123 |
+| Thousands of files of 1 KiB per second, 1,024 clients | 9.2, 6.5, 4.7 | 6.0, 5.8, 5.9 |
+
+The cause of the slower second repeat is unknown.
+
+## Open
+
+- The trash and lost+found are resident, and nothing bounds them once the limit of etcd is lifted.
+- Unprefetched reads remain: the listings and trash pages that a mount reads through attributes, the rename of a directory, and inodes with more than 16 directories.
+- A listing skips RocksDB's deletions on the logic thread until they are compacted.
+- After a failover, the data servers' listings are compared at 16,000 files per second: 7 hours for 400 million replicas.
+- `cluster up` and the packaged configuration still default to memory, and so do most system tests. `LEASEFS_TEST_METADATA_DISKS=1` runs them on disk.
 
 ## What several active servers would need
 
