@@ -91,3 +91,6 @@ The last three failed in one run, and each was a defect of the product. A run of
 | The library aborted near a memory limit | [An allocation without a reservation](bugs/library-at-memory-limit.md#the-copy-of-a-clients-own-writes). Fixed |
 | A use after free in a migration scenario | The test kept a file beyond its simulated process |
 | One degraded stripe after a copy's target had stopped | Probably a disk that was not verified within 0.5 s, which the status counts. Not reproduced. The test now checks the replicas' states at once, and waits for the count. |
+
+A run of 8460f49c took 840 s with warm caches. Under the sanitizers, `metadata restore` finished its work and then twice failed in its exit: once with a leak inside OpenSSL, and once with a
+null pointer, after which it hung, as it probably had before. One etcd member was down, so gRPC's threads were still connecting. The inferred cause is OpenSSL's exit handler, which frees what they use. The program now omits that handler.

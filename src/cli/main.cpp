@@ -1,5 +1,6 @@
 // The entry point of the `leasefs` program.
 #include <fcntl.h>
+#include <openssl/crypto.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
@@ -96,6 +97,8 @@ int main(int argc, char** argv) {
     std::signal(SIGPIPE, SIG_IGN);
   }
   configure_logging();
+  // gRPC's threads outlive main(), and may still use OpenSSL while exit handlers run.
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
 
   const bool is_mount_helper = std::string_view(program_invocation_short_name) == "mount.leasefs";
   CLI::App app("A parallel file system for shared-file checkpoints",
