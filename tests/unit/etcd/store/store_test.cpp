@@ -36,6 +36,20 @@ class StoreTest : public EtcdFixture {
   std::vector<api::KeyValue> list_chunks() {
     return run_operation(make_get("leasefs/chunk/", "leasefs/chunk0")).pairs[0];
   }
+
+  // Returns once the save has stored two chunks. Restarts it if it fails before that.
+  Future<Status> start_save(Store& saving_store, const Snapshot& snapshot) {
+    std::optional<Future<Status>> save;
+    const LocalTime deadline = runtime.get_time() + 60s;
+    do {
+      if (runtime.get_time() > deadline) throw std::runtime_error("the save stores no chunks");
+      runtime.run_locked([&] {
+        if (!save || save->is_ready()) save = saving_store.save_snapshot(snapshot);
+      });
+      std::this_thread::sleep_for(1ms);
+    } while (run_operation(make_get(get_chunk_key(snapshot.index, 1))).pairs[0].empty());
+    return std::move(*save);
+  }
 };
 
 TEST_F(StoreTest, AppendIsConditionalAndIdempotent) {
@@ -87,9 +101,7 @@ TEST_F(StoreTest, InterruptedSaveIsInvisibleAndItsChunksAreDeleted) {
   ASSERT_TRUE(save_snapshot({1, "first"}));
   {
     Store crashing_store(*client);
-    runtime.run_locked(
-        [&] { std::ignore = crashing_store.save_snapshot({9, std::string(256 * kMiB, 'x')}); });
-    while (list_chunks().size() < 3) std::this_thread::sleep_for(1ms);
+    std::ignore = start_save(crashing_store, {9, std::string(256 * kMiB, 'x')});
   }
   EXPECT_EQ(load_snapshot()->bytes, "first");
   ASSERT_TRUE(save_snapshot({2, "second"}));
@@ -97,18 +109,26 @@ TEST_F(StoreTest, InterruptedSaveIsInvisibleAndItsChunksAreDeleted) {
 }
 
 TEST_F(StoreTest, SaveWaitsForARunningOneInsteadOfDisplacingIt) {
-  const Snapshot first{1, generate_bytes(24 * kMiB, 1)};
-  std::optional<Future<Status>> first_save;
-  runtime.run_locked([&] { first_save = store->save_snapshot(first); });
-  while (run_operation(make_get(get_chunk_key(1, 0))).pairs[0].empty()) {
-    std::this_thread::sleep_for(1ms);
+  const auto is_answered = [](const Status& status) {
+    return status || !journal::is_transient(status.error());
+  };
+  // A transport error ends a save, so the two saves are then repeated, as the journal does.
+  for (uint64_t index = 1; index < 10; index += 2) {
+    const Snapshot first{index, generate_bytes(24 * kMiB, index)};
+    Future<Status> first_save = start_save(*store, first);
+    Store other_store(*client);
+    const Status second_status =
+        run_once([&] { return other_store.save_snapshot({index + 1, "second"}); });
+    const Status first_status = run_once([&] { return std::move(first_save); });
+    if (!is_answered(first_status)) continue;
+    ASSERT_TRUE(first_status) << first_status.error().message;
+    if (!is_answered(second_status)) continue;
+    // The second save succeeds if the first had already ended.
+    EXPECT_TRUE(second_status || has_error(second_status, ErrorCode::kRetryLater));
+    EXPECT_TRUE(load_snapshot()->bytes == (second_status ? "second" : first.bytes));
+    return;
   }
-  Store other_store(*client);
-  const Status status = run_once([&] { return other_store.save_snapshot({2, "second"}); });
-  EXPECT_TRUE(run_once([&] { return std::move(*first_save); }));
-  // The second save succeeds if the first had already ended.
-  EXPECT_TRUE(status || has_error(status, ErrorCode::kRetryLater));
-  EXPECT_TRUE(load_snapshot()->bytes == (status ? "second" : first.bytes));
+  FAIL() << "etcd did not answer all calls of two saves";
 }
 
 // Each request that deletes a key makes one revision.
