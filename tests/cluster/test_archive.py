@@ -33,6 +33,20 @@ def wait_until_archived(cluster: Cluster) -> str:
     return name
 
 
+def read_journal_head(cluster: Cluster) -> int:
+    """Returns the index of the last entry, or 0 for an empty journal."""
+    result = cluster.run_etcdctl("get", "leasefs/head", "--print-value-only", check=True)
+    return int(result.stdout or 0)
+
+
+def wait_until_next_entries_are_trimmed(cluster: Cluster) -> None:
+    """A read that a paused archiver has in flight may still return the first few of them."""
+    index = read_journal_head(cluster) + 5
+    wait_until(lambda: read_journal_head(cluster) >= index, f"the journal has entry {index}")
+    wait_until(lambda: not cluster.run_etcdctl("get", "--keys-only", f"leasefs/entry/{index:020}",
+                                               check=True).stdout, f"entry {index} is trimmed")
+
+
 def test_archive_outlasts_faults_and_restores_every_file(start_cluster: StartCluster) -> None:
     cluster = start_cluster(data_servers=3, metadata_servers=2, snapshot_entries=10)
     files = ExpectedFiles(cluster).write_files(count=1, size=MIB)
@@ -50,7 +64,7 @@ def test_archive_outlasts_faults_and_restores_every_file(start_cluster: StartClu
     for index in range(3):
         last_file = list_archive_files(cluster)[-1]
         with pause_process(archiver.pid):
-            time.sleep(8)  # Snapshots replace the entries that the archiver needs next.
+            wait_until_next_entries_are_trimmed(cluster)
             files.write_range(f"/during_pause{index}", 0, MIB)
         wait_until(lambda: list_archive_files(cluster)[-1] != last_file, "a new file is started")
     files.write_range("/file0", 100, 5 * MIB)
@@ -93,6 +107,7 @@ def test_torn_archive_restores_its_intact_part(start_cluster: StartCluster) -> N
     archiver = start_archiver(cluster)
     kept_name, torn_name = wait_until_archived(cluster), wait_until_archived(cluster)
     archiver.kill()
+    archiver.wait()
     [path] = list_archive_files(cluster)
     content = path.read_bytes()
     cluster.kill_nodes("mds0")
@@ -110,7 +125,7 @@ def test_torn_archive_restores_its_intact_part(start_cluster: StartCluster) -> N
 def test_new_cluster_in_an_emptied_etcd_is_not_archived(start_cluster: StartCluster) -> None:
     cluster = start_cluster(data_servers=2, metadata_servers=1)
     archiver = start_archiver(cluster)
-    time.sleep(10)  # The new journal stays shorter than this one.
+    wait_until(lambda: read_journal_head(cluster) > 50, "the journal is longer than a new one")
     files = ExpectedFiles(cluster).write_files(count=1, size=MIB)
     wait_until_archived(cluster)
     cluster.kill_nodes(*cluster.list_nodes())

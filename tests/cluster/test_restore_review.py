@@ -13,7 +13,8 @@ from cluster.restores import (StartCluster, create_file, finish_restore, get_fil
                               recover_known_files, replace_etcd, restore_backup, restore_cluster,
                               run_metadata_command, start_in_turn, stop_data_servers, take_backup,
                               truncate_file, wait_until_fsck_passes, wait_until_records_are_applied)
-from cluster.test_archive import list_archive_files, start_archiver, wait_until_archived
+from cluster.test_archive import (list_archive_files, read_journal_head, start_archiver,
+                                  wait_until_archived)
 from cluster.workloads import MIB, ExpectedFiles, assert_same_bytes, expect_error, generate_bytes
 from support.cluster import Cluster
 from support.processes import pause_process, wait_until
@@ -299,16 +300,13 @@ def test_paused_archiver_appends_no_record_of_a_new_cluster(start_cluster: Start
     archiver = start_archiver(cluster)
     wait_until_archived(cluster)
 
-    def read_journal_head() -> str:
-        return cluster.run_etcdctl("get", "leasefs/head", "--print-value-only", check=True).stdout
-
     with pause_process(archiver.pid):
         archive_paths = list_archive_files(cluster)
         cluster.kill_nodes("mds0", *cluster.list_nodes("ds"))
-        old_head = read_journal_head()
+        old_head = read_journal_head(cluster)
         replace_etcd(cluster)
         cluster.start_node("mds0")
-        wait_until(lambda: read_journal_head() > old_head, "the new journal is the longer one")
+        wait_until(lambda: read_journal_head(cluster) > old_head, "the new journal is longer")
         cluster.run_command("mkdir", "/of_the_new_cluster")
     assert archiver.wait(60) != 0
     assert list_archive_files(cluster) == archive_paths
