@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(leasefs VERSION 0.2.0 LANGUAGES C CXX)
+project(leasefs VERSION 0.3.0 LANGUAGES C CXX)
 
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND CMAKE_CXX_COMPILER_VERSION VERSION_LESS 13)
   message(FATAL_ERROR "GCC 12 destroys temporaries of co_await expressions twice; "
