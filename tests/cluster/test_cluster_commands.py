@@ -6,31 +6,32 @@ import subprocess
 import pytest
 
 from support.cluster import Cluster
-from support.processes import is_process_running, wait_until
+from support.processes import identify_process, is_process_running, wait_until
 
 
-def get_pids(cluster):
-    return {node: cluster.get_pid(node) for node in cluster.list_nodes()}
+def identify_nodes(cluster):
+    return {node: identify_process(cluster.get_pid(node)) for node in cluster.list_nodes()}
 
 
 def test_up_starts_only_the_nodes_that_are_not_running(cluster):
-    old_pids = get_pids(cluster)
+    old_identities = identify_nodes(cluster)
     cluster.kill_nodes("ds1", "mds2", "etcd0")
     cluster.start_all_nodes()
-    restarted_nodes = {node for node, pid in get_pids(cluster).items() if pid != old_pids[node]}
+    restarted_nodes = {node for node, identity in identify_nodes(cluster).items()
+                       if identity != old_identities[node]}
     assert restarted_nodes == {"ds1", "mds2", "etcd0"}
 
 
 def test_down_ends_paused_nodes_and_spares_a_reused_pid(cluster):
     cluster.kill_nodes("ds0")
-    pids = [pid for pid in get_pids(cluster).values() if pid]
+    identities = identify_nodes(cluster).values()
     for node in ("ds1", "mds0", "etcd0"):
         cluster.pause_node(node)
     unrelated_process = cluster.start_process(["sleep", "600"], "unrelated")
     (cluster.directory / "ds0/pid").write_text(f"{unrelated_process.pid}\n")
 
     cluster.run_command("cluster", "down", "--dir", cluster.directory)
-    assert not any(map(is_process_running, pids))
+    assert not any(map(is_process_running, identities))
     assert unrelated_process.poll() is None
     cluster.start_all_nodes()
 
@@ -42,8 +43,7 @@ def test_failed_start_names_the_line_and_leaves_no_node_running(cluster):
     result = cluster.run_command("cluster", "up", "--dir", cluster.directory, check=False)
     assert result.returncode != 0
     assert "ds2/config.toml: line 1" in result.stderr
-    assert not any(is_process_running(int(path.read_text()))
-                   for path in cluster.directory.glob("*/pid"))
+    assert not any(map(cluster.find_process, cluster.list_nodes()))
 
 
 def test_invalid_requests_are_refused_with_the_cause(cluster):
@@ -72,8 +72,7 @@ def test_data_server_exits_on_the_disk_of_another_server(cluster):
     cluster.get_disk_path("ds0").rename(cluster.directory / "ds0/data.old")
     cluster.get_disk_path("ds1").rename(cluster.get_disk_path("ds0"))
     cluster.run_command("cluster", "start", "--dir", cluster.directory, "ds0", check=False)
-    pid = int((cluster.directory / "ds0/pid").read_text())
-    wait_until(lambda: not is_process_running(pid), "ds0 exits")
+    wait_until(lambda: not cluster.find_process("ds0"), "ds0 exits")
     assert "ds1" in cluster.read_log("ds0").splitlines()[-1]
 
 

@@ -15,7 +15,7 @@ from cluster.test_several_disks import configure_directories, list_disks, make_d
 from cluster.workloads import MIB, ExpectedFiles
 from support.cluster import Cluster
 from support.loop_disk import LoopDisk, has_loop_devices
-from support.processes import WaitTimeoutError, is_process_running, wait_until
+from support.processes import WaitTimeoutError, wait_until
 
 pytestmark = pytest.mark.skipif(not has_loop_devices(), reason="needs root and loop devices")
 
@@ -112,9 +112,9 @@ def test_server_can_be_restarted_after_a_disk_replacement(
             disk.mount_replacement()
             os.kill(pid, signal_number)
             try:
-                wait_until(lambda: not is_process_running(pid), "ds0 exits", TIMEOUT_SECONDS / 2)
+                wait_until(lambda: not cluster.get_pid("ds0"), "ds0 exits", TIMEOUT_SECONDS / 2)
             except WaitTimeoutError:
                 os.kill(pid, signal.SIGKILL)
             wait_until(is_successor_serving, "the restarted ds0 serves", TIMEOUT_SECONDS)
     finally:
-        wait_until(lambda: not is_process_running(pid), "ds0 exits after the device is unblocked")
+        wait_until(lambda: not cluster.get_pid("ds0"), "ds0 exits after the device is unblocked")

@@ -171,11 +171,15 @@ class Cluster:
         return sorted(path.name for path in self.directory.glob(f"{prefix}*")
                       if re.fullmatch(r"(ds|mds|etcd)\d+", path.name))
 
-    def get_pid(self, node):
-        """Returns None if the node is not running."""
+    def find_process(self, node):
+        """Returns the pid of a running node, also of one that this object has not started."""
         with contextlib.suppress(FileNotFoundError, ValueError):
-            pid = int((self.directory / node / "pid").read_text())
-            return pid if node not in self._stopped_nodes and is_process_running(pid) else None
+            pid, start_time = map(int, (self.directory / node / "process").read_text().split()[:2])
+            return pid if is_process_running((pid, start_time)) else None
+
+    def get_pid(self, node):
+        """Returns None if the node is not running, or if this object has stopped it."""
+        return None if node in self._stopped_nodes else self.find_process(node)
 
     def read_log(self, node):
         return (self.directory / node / "log").read_text(errors="replace")
@@ -228,9 +232,7 @@ class Cluster:
 
     def stop_node(self, node):
         """Sends SIGTERM and waits for the exit."""
-        pid = self.get_pid(node)
-        os.kill(pid, signal.SIGTERM)
-        wait_until(lambda: not is_process_running(pid), f"{node} exits after SIGTERM")
+        kill_processes([self.get_pid(node)], signal.SIGTERM)
         self._stopped_nodes.add(node)
 
     def pause_node(self, node):
@@ -346,6 +348,7 @@ class Cluster:
             for process in self._processes:
                 process.wait(60)
         finally:
+            self._stopped_nodes.clear()  # A command may have started such a node again.
             self.kill_nodes(*self.list_nodes())
 
 

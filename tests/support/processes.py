@@ -33,10 +33,23 @@ def read_process_status(pid):
     return {name: value.strip() for name, value in (line.split(":", 1) for line in lines)}
 
 
-def is_process_running(pid):
-    """A zombie counts as running until its last thread has released its files."""
-    status = read_process_status(pid)
-    return bool(status) and (status["State"][0] not in "ZX" or int(status["Threads"]) > 1)
+def identify_process(pid):
+    """Returns `pid` and the start time of its process, or None if that is not running.
+
+    A pid alone does not suffice: concurrent tests use all 32,768 ids within 15 s. A zombie counts
+    as running until its last thread has released its files.
+    """
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+    except (FileNotFoundError, ProcessLookupError):
+        return None
+    state, thread_count, start_time = fields[0], int(fields[17]), int(fields[19])
+    return (pid, start_time) if state not in b"ZX" or thread_count > 1 else None
+
+
+def is_process_running(identity):
+    """`identity` is an earlier result of identify_process()."""
+    return identity is not None and identify_process(identity[0]) == identity
 
 
 def is_process_stopped(pid):
@@ -66,9 +79,11 @@ def pause_process(pid, waits_for_stop=True):
         os.kill(pid, signal.SIGCONT)
 
 
-def kill_processes(pids):
-    """Sends SIGKILL to all of `pids` at once, and waits for their exit."""
+def kill_processes(pids, signal_number=signal.SIGKILL):
+    """Sends `signal_number` to all of `pids` at once, and waits for their exit."""
+    identities = [identify_process(pid) for pid in pids]
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, signal.SIGKILL)
-    wait_until(lambda: not any(map(is_process_running, pids)), f"processes {pids} exit")
+            os.kill(pid, signal_number)
+    wait_until(lambda: not any(map(is_process_running, identities)),
+               f"processes {pids} exit after {signal_number.name}")
