@@ -11,6 +11,7 @@ import pytest
 
 from applications.test_loss_states import RANK_ENVIRONMENT, refuse_write
 from support.cluster import Cluster
+from support.processes import wait_until
 from support.users import needs_root, run_as_user
 
 OWNER_ID = 1000
@@ -78,6 +79,8 @@ def test_du_equals_that_with_a_key_and_enters_no_private_directory(
 
 def test_layout_equals_that_with_a_key(cluster: Cluster, user: KeylessUser) -> None:
     (user.root / "file").write_bytes(b"data")
+    wait_until(lambda: not cluster.run_json_command("layout", "/file")["holders"],
+               "the mount has released the file")
     clients = [cluster.start_client(f"reader{index}") for index in range(2)]
     with contextlib.ExitStack() as stack:
         for index in range(2000):  # More holders than one attribute has room for.

@@ -3,7 +3,6 @@
 import contextlib
 import subprocess
 import sys
-import time
 
 import pytest
 
@@ -49,7 +48,8 @@ def test_file_of_a_crashed_writer_replaces_no_other_after_an_earlier_expiry(star
     cluster.run_command("evict", writer.client_id)
     wait_until(lambda: not client.get_attributes("/state.tmp")["may_be_incomplete"],
                "the writer reports that it has lost nothing")
-    time.sleep(1)  # Time for the writer to reopen the file.
+    wait_until(lambda: cluster.run_json_command("layout", "/state.tmp")["holders"],
+               "the writer has reopened the file")
     writer.process.kill()
     with contextlib.suppress(OSError):
         client.rename_file("/state.tmp", "/state")

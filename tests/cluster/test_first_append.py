@@ -6,6 +6,13 @@ import pytest
 
 from cluster.restores import list_stripe_servers
 from cluster.test_move_planning import StartCluster
+from support.processes import wait_until
+
+
+@pytest.fixture
+def work_directory_parent() -> str:
+    """On a disk, the flushes of other tests would count toward the duration of the append."""
+    return "/dev/shm"
 
 
 @pytest.mark.parametrize("mode, delay_seconds", [
@@ -15,7 +22,8 @@ def test_first_append_does_not_wait_for_stopped_mirrors_of_another_stripe(
     cluster = start_cluster(data_servers=6, metadata_servers=1)
     path = cluster.mount().path / "file"
     path.touch()
-    time.sleep(1)  # The kernel releases the file after close() has returned.
+    wait_until(lambda: not cluster.run_json_command("layout", "/file")["holders"],
+               "the mount has released the file")
     stripes = list_stripe_servers(cluster, "/file")
     cluster.kill_nodes(*next(nodes for nodes in stripes if set(nodes).isdisjoint(stripes[0])))
     time.sleep(delay_seconds)

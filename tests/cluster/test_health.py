@@ -34,6 +34,8 @@ def list_states(rows):
 
 
 def test_health_follows_standbys_and_etcd_members(cluster):
+    cluster.wait_for_status(lambda status: len(status["metadata_servers"]) == 3,
+                            "each metadata server has reported")
     status = wait_for_problems(cluster)
     assert list_states(status["metadata_servers"]) == ["active", "standby", "standby"]
     version = cluster.run_command("--version").stdout.split()[1]

@@ -16,7 +16,10 @@ def assert_drained(files, node):
     """The server's disk is no longer needed, even after the loss of another one."""
     assert get_server_status(files.cluster.get_status(), node)["state"] == "drained"
     files.cluster.wipe_disk(node)
-    assert files.cluster.get_status()["degraded_stripe_count"] == 0
+    # The status would also count the stripes of a disk that is too busy to be verified in 0.5 s.
+    for path in files.contents:
+        for stripe in files.cluster.run_json_command("layout", path)["stripes"]:
+            assert node not in stripe["servers"] and stripe["states"].count("in_sync") >= 2
     files.verify_without_each_server()
 
 

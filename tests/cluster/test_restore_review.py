@@ -1,8 +1,12 @@
 """Restores with surviving processes, unsaved records, stale stripes and conflicting histories."""
 
+import contextlib
 import errno
 import os
+import shutil
+import tempfile
 import time
+from pathlib import Path
 
 import pytest
 
@@ -20,8 +24,10 @@ from support.cluster import Cluster
 from support.processes import pause_process, wait_until
 
 OPTIONS = {"metadata_servers": 1, "repair_delay": "1s"}
-# A data server saves a record within a second.
+# A data server starts to write a record after this time.
 RECORD_SAVE_SECONDS = 1
+# For that write. The maintenance of an idle replica would also save the record, but after 5 s.
+RECORD_WRITE_TIMEOUT_SECONDS = 3
 
 
 def expect_recovery_with_unreadable_byte(cluster: Cluster, file_id: int, offset: int) -> None:
@@ -64,6 +70,21 @@ def test_surviving_mount_reads_later_commits(start_cluster: StartCluster, change
             assert path.read_bytes() == files.contents["/file"]
 
 
+def export_saved_content(cluster: Cluster) -> bytes | None:
+    """Returns the only file as the records on the disks define it, or None after an error."""
+    directory = Path(tempfile.mkdtemp(dir=cluster.directory))
+    with contextlib.suppress(FileNotFoundError):
+        for node in cluster.list_nodes("ds"):
+            (directory / node).mkdir()
+            for path in cluster.get_disk_path(node).glob("[0-9]*-*"):
+                shutil.copy(path, directory / node / f"diverged-1-{path.name}")
+        log_by_stripe = {path.name: path for path in directory.glob("*/*.log")}
+        cluster.run_command("lost-found", "export", *log_by_stripe.values(),
+                            "--output", directory / "output", check=False)
+        return (directory / "output").read_bytes()
+    return None
+
+
 def test_commit_survives_a_crash_of_all_servers_after_a_second(start_cluster: StartCluster) -> None:
     cluster = start_cluster(data_servers=4, **OPTIONS)
     files = ExpectedFiles(cluster)
@@ -73,6 +94,8 @@ def test_commit_survives_a_crash_of_all_servers_after_a_second(start_cluster: St
         files.write_range("/file", 0, 6 * MIB)
     cluster.run_command("fsck")
     time.sleep(RECORD_SAVE_SECONDS)
+    wait_until(lambda: export_saved_content(cluster) == files.contents["/file"],
+               "the disks have the records", RECORD_WRITE_TIMEOUT_SECONDS)
     cluster.kill_nodes("mds0", *cluster.list_nodes("ds"))
     restore_cluster(cluster, backup_path)
     assert recover_known_files(cluster) == ["/file"]

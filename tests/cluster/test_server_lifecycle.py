@@ -105,8 +105,10 @@ def test_maintenance_postpones_the_repair_until_it_ends(start_cluster):
     assert 3000 < server["maintenance_s"] <= 3600 and server["replica_count"] > 0
     cluster.kill_nodes("ds1")
     time.sleep(3)
-    status = cluster.get_status()
-    assert status["degraded_stripe_count"] == server["replica_count"]
+    # The status also counts the stripes of a disk that is too busy to be verified within 0.5 s.
+    status = cluster.wait_for_status(
+        lambda status: status["degraded_stripe_count"] == server["replica_count"],
+        "exactly the stripes of ds1 are degraded")
     assert status["syncing_replica_count"] == 0
     cluster.run_command("maintenance", "ds1", "--duration", "0s")
     files.verify_without_each_server()

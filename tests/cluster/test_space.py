@@ -98,9 +98,13 @@ def test_write_and_delete_cycles_leave_disk_memory_and_etcd_flat(start_cluster, 
     memory_after = run_cycles(2000 if is_soak else 100)
     for node, resident_bytes in memory_after.items():
         assert resident_bytes < 1.25 * memory_before[node] + 16 * MIB, node
-    keys = json.loads(cluster.run_etcdctl("get", "", "--prefix", "--keys-only", "-w=json").stdout)
-    assert keys["count"] < 200
-    old_read = cluster.run_etcdctl("get", "any", f"--rev={keys['header']['revision'] // 2}")
+
+    def list_keys():
+        return json.loads(
+            cluster.run_etcdctl("get", "", "--prefix", "--keys-only", "-w=json").stdout)
+
+    wait_until(lambda: list_keys()["count"] < 200, "a snapshot trims the journal to 200 keys")
+    old_read = cluster.run_etcdctl("get", "any", f"--rev={list_keys()['header']['revision'] // 2}")
     assert "compacted" in old_read.stderr
 
 
