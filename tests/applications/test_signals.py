@@ -13,7 +13,7 @@ import pytest
 from applications.interpreter import (execute_successfully, read_result, send_line,
                                       start_interpreter)
 from applications.system_calls import fork_function, open_descriptor
-from support.processes import pause_process, wait_until
+from support.processes import is_process_stopped, pause_process, wait_until
 
 EXIT_TIMEOUT = 15
 # Longer than the time after which the mount ends an interrupted call.
@@ -23,10 +23,12 @@ CATCH_SIGINT = "signal.signal(signal.SIGINT, lambda *_: None)"
 
 @contextlib.contextmanager
 def pause_servers(cluster, *kinds):
+    """Signals all before it waits for any, because a mount commits idle writes after 0.6 s."""
+    pids = [cluster.get_pid(node) for kind in kinds for node in cluster.list_nodes(kind)]
     with contextlib.ExitStack() as pauses:
-        for kind in kinds:
-            for node in cluster.list_nodes(kind):
-                pauses.enter_context(pause_process(cluster.get_pid(node)))
+        for pid in pids:
+            pauses.enter_context(pause_process(pid, waits_for_stop=False))
+        wait_until(lambda: all(map(is_process_stopped, pids)), f"processes {pids} stop")
         yield
 
 
