@@ -26,6 +26,18 @@ No surviving machine differs between the runs unless the write waited for a mess
 0.2.0 gave up the first, for one write of each descriptor, and still passed B if the second write was the far one. To be exact, every extending write of a checkpoint would wait for a round trip.
 The watchdog could report the end offset from shared memory, but only after a crash of the daemon alone, so the result would depend on the kind of crash.
 
+**Reviewed before the release, and kept.** The goal was one rule that refuses all that 0.2.0 refused, lets a requeued job pass and adds no wait. The proof excludes it, so each candidate gives up one of the three. None was built.
+
+| Candidate | What it gives up |
+| --- | --- |
+| After a crash the end is unknown, until a truncate to any size bounds it | The requeued job. `MPI_File_open` has no `O_TRUNC`, so a job that does not set the size fails at every requeue until somebody removes the file. One crashed machine in a checkpoint causes that. |
+| The same only if the crashed writer has no uncommitted batch | The same whenever the crash hits a barrier, and an unsent write beyond a stored one stays silent |
+| The same unless the rewriter is an MPI rank | Requeued jobs outside MPI; it stays silent for ranks, and needs a new journaled field |
+| A rewriter with `O_CREAT` counts as a new job | It is inference, and FUSE omits that flag from the OPEN of an existing file |
+| The first extending write of a transaction waits for its batch, or for an unjournaled notice | A round trip for each mount and file, and writes that return during an outage. Later writes of the transaction stay silent, as in 0.2.0. |
+
+The first is the only exact one. It would turn a common fault into an outage of the job, to refuse a file in which every byte was written after the crash, by descriptors that were opened after it.
+
 ## `mv` to another file system
 
 The kernel answers `EXDEV` itself, so the mount sees a copy and a removal. 0.2.0 failed `SEEK_DATA`, which also stopped `cp`, against the rule that such a file reads as its committed state.
@@ -66,6 +78,19 @@ has the highest file version. That errs towards the flag if a whole stripe is lo
 | `ompio` hangs after a large refused collective write | Not the file system: with 4 ranks of 16 MiB on a tmpfs of 6 MiB, Open MPI 4.1 hung until its timeout of 25 s. With 4 MiB it exited with 0, and ROMIO reported both. |
 | Expired tickets after two clocks stop together | [Specified](bugs/peer-clock-limits.md). The two servers see what they would see in a failover, in which I/O must continue. No such write can be committed. |
 | `Open.needs_space_grant` | It was already deleted. A search for unused functions, members and protocol fields found one accessor and one field. |
+
+## Writes that are lost with an error
+
+Three rows stay open, because each fix that was found costs more than its case. `test_unavailable_mirrors.py` shows that a mount loses nothing in the first two: it waits past `operation_timeout`, and then commits.
+
+| Row | Fix | Why it was not built |
+| --- | --- | --- |
+| A mirror fails, and no other server has room. A library client times out. | Refuse the write beforehand | Two new servers could then not relieve a full cluster; the two tests demand opposite results for one state. A cluster of two servers has the same limit. |
+| | Commit with one copy | The next failure would lose saved data. |
+| A library client reaches few servers, and times out | Move shared and large files for it too | One client with a broken link would move the checkpoint of 4,000 to the servers that it reaches. A limit on the writers would pass the test and leave the row. |
+| | Send its writes through a server that it reaches | The real fix, but a second write path, with its own flow control, ticket renewal and confirmation. Too large for the last change before a release. |
+| Another program fills a disk, and no other server has room | A mount waits without a timeout | The job's next write gets `ENOSPC` anyway, so its checkpoint still fails, and its `close` would then hang. |
+| | Preallocate each grant on every mirror | Grants take up to half of the free space, and `open` would wait for each server of the file. A fixed reserve would cover only small writes. |
 
 ## The losses of 0.2.0
 
