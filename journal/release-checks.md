@@ -1,4 +1,4 @@
-# CI time, sanitizers and the format fixture
+# CI time, sanitizers, the format fixture and the checks of release 0.3
 
 ## Fitting CI into 20 minutes on 32 cores
 
@@ -42,3 +42,46 @@ only `durable_size` that covers an earlier group with a corrupt payload. The fir
 group and cut off the proof; the second took the group for the torn tail and dropped it and everything
 after it. Recovery now seals the header first. Sealing after every crash would cost two more syncs for
 each open log, so it is done only if a group is cut off.
+
+## Outside suites before release 0.3
+
+Run by a model on commit cb64c22d, on a virtual machine with 32 cores, Linux 7.3 and a load average near 200. The suites had not run on the kernel's caches
+and directory leases before. They found no wrong answer. [Fault tests](../docs/design/fault-tests.md) has the arguments.
+
+| Check | `trust_clock = false` | `true` |
+| --- | --- | --- |
+| pjdfstest 85a8aea on one mount | 8,798 of 8,798, in 3 runs | The same |
+| pjdfstest on two mounts | 8,798 of 8,798, in 1 run | The same |
+| fsx from xfstests 51346b3c: 5 settings, among them io_uring and native aio | 10,000 operations each, no error | The same |
+| IOR bdcd340: easy, hard, and hard with collective MPI-IO | Verified, in 3 runs | The same |
+| mdtest: a shared directory, and trees whose phases run on different mounts | Verified | The same |
+| `leasefs fsck` afterwards | No problem | The same |
+
+The 40 tests of `tests/formats` and `test_old_trash_entries.py` passed without a skip. They include the upgrades and the backups of abdb37c, 8280f62 and 071fcf7.
+`make demo` passed in a clean clone of 12d519dd, with the packages installed and a warm ccache.
+
+**The plain suites hardly use the leases,** because nothing is leased within a second of its last change. So two variants wait:
+
+- A wrapper of pjdfstest looks up each call's names and lists their directories on two mounts, and then makes the call on a random one. Before that it sleeps 1.15 s:
+  at every call in a file of up to 20 cases, and at about 20 random calls in a longer one. As a control, six calls of `mkdir` took 27 MAKENODE requests with the sleep and 6 without, which fits the retries during a revocation.
+- mdtest creates a tree, waits 1.5 s, reads it twice on other mounts and removes it on yet others. A second round reuses the names with other content.
+
+Mistakes in the set-up, none of them a fault of leasefs:
+
+- **Do not run `fsx -c` on a shared machine.** It writes to `/proc/sys/vm/drop_caches` at every reopen. Both such runs were ended by a timeout after 3,500 operations, so reopens are not covered by fsx.
+- With `-u -N 1` and its phases in separate runs, mdtest looks for names that it never created. Shift the ranks' mounts instead.
+- One fsx run per cluster failed, one of them with `ENOTCONN`, because the clean-up unmounted by force before they had finished. With the same seed and a wait, both passed.
+
+Not tried: the suites during faults, under `leasefs run`, on a mount without root, or on another kernel.
+
+## The manual, tried from the tarball
+
+A model that had read only the README and the pages directly in `docs/` unpacked the tarball of c5cb7b70 and started three etcd members, three metadata servers and three data servers on
+loopback addresses, without systemd. The MPI example passed in its three formats, and `bench checkpoint` through a mount in the patterns `segmented`, `strided` and `grid`. It then killed a
+data server, deleted its directory and replaced it; `fsck`, `scrub` and a comparison found nothing.
+
+No command of the manual was wrong. These facts were missing, and are now there: the commands without systemd; that a server's name is its host name, and cannot change once its
+directory exists; the owner of the checkpoint directory; and `metadata forget`, without which a renamed metadata server leaves the health at `warning`.
+
+Two observations remain. `--help` lists `--erasure-coding` without saying that a release refuses it; the refusal itself is clear. And if the metadata servers stop immediately after
+`umount`, the mount's daemon stays for `operation_timeout` while it tries to disconnect. The .deb and the systemd units were not tried.
