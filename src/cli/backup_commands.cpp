@@ -1,4 +1,5 @@
 // `leasefs metadata backup`, `restore` and `forget`.
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <thread>
@@ -59,7 +60,8 @@ class BackupCommand {
     ASSIGN_OR_RETURN(const uint64_t last_index, store_.read_last_index());
     RealRuntime& runtime = store_.get_runtime();
     pb::RestoreIdentity restore;
-    restore.set_number(restore_number_ != 0 ? restore_number_ : choose_restore_number(settings));
+    ASSIGN_OR_RETURN(const uint32_t number, choose_restore_number(settings, last_index));
+    restore.set_number(number);
     restore.set_id(runtime.generate_random() / 2);  // Each attempt to finish it adds 1.
     ASSIGN_OR_RETURN(std::string state,
                      metadata::prepare_restored_state(backup, restore, runtime.get_wall_time_ns()));
@@ -76,16 +78,38 @@ class BackupCommand {
   }
 
  private:
-  // Disks refuse the number of a restore that they have joined. Without usable metadata in etcd,
+  // Returns the settings in etcd as of the snapshot and the entries up to `minimum_index`.
+  Result<metadata::stored::Settings> read_stored_settings(uint64_t minimum_index) {
+    return store_.get_runtime()
+        .run_task(journal::read_backup(store_.get_store(), minimum_index))
+        .and_then(metadata::read_settings);
+  }
+
+  // Disks refuse the number of a restore that they have joined. Without a usable snapshot in etcd,
   // only they know of one after the backup.
-  uint32_t choose_restore_number(const metadata::stored::Settings& backup_settings) {
+  Result<uint32_t> choose_restore_number(const metadata::stored::Settings& backup_settings,
+                                         uint64_t last_index) {
+    if (restore_number_ != 0) return restore_number_;
     const uint32_t number = backup_settings.restore().number() + 1;
-    const auto replaced = store_.read_backup().and_then(metadata::read_settings);
-    if (!replaced || replaced->cluster_id() != backup_settings.cluster_id()) return number;
-    const bool is_joined =
-        !replaced->has_pending_restore() ||
+    if (last_index == 0) return number;
+    auto replaced = read_stored_settings(last_index);
+    const bool may_be_joined =
+        !replaced || !replaced->has_pending_restore() ||
         replaced->pending_restore().first_restore_id() != replaced->restore().id();
-    return std::max(number, replaced->restore().number() + (is_joined ? 1 : 0));
+    // A restore saves its number in a snapshot. The entries only show whether disks have joined it.
+    if (!replaced) replaced = read_stored_settings(0);
+    if (has_error(replaced, ErrorCode::kCorrupt)) {
+      spdlog::warn("the number of the last restore is unknown, so this one gets number {}: {}",
+                   number, replaced.error().message);
+      return number;
+    }
+    if (!replaced) {
+      return make_error(replaced.error().code,
+                        "cannot read the number of the last restore, so nothing was changed: {}",
+                        replaced.error().message);
+    }
+    if (replaced->cluster_id() != backup_settings.cluster_id()) return number;
+    return std::max(number, replaced->restore().number() + (may_be_joined ? 1 : 0));
   }
 
   Status check_replaceable(uint64_t last_index) {

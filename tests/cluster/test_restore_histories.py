@@ -80,6 +80,31 @@ def test_disks_refuse_the_number_of_a_forgotten_restore(start_cluster: StartClus
     files.verify_without_each_server()
 
 
+@pytest.mark.parametrize("damaged_key", ["entry", "manifest"])
+def test_second_restore_over_a_damaged_journal(start_cluster: StartCluster,
+                                               damaged_key: str) -> None:
+    cluster = start_cluster(data_servers=2, **OPTIONS)
+    files = ExpectedFiles(cluster).write_files(count=1, size=MIB)
+    backup_path = take_backup(cluster)
+    restore_cluster(cluster, backup_path)
+    cluster.kill_nodes("mds0")
+    stop_data_servers(cluster)
+    key = "leasefs/manifest"
+    if damaged_key == "entry":
+        head = cluster.run_etcdctl("get", "--print-value-only", "leasefs/head", check=True).stdout
+        key = f"leasefs/entry/{head.strip()}"
+    cluster.run_etcdctl("put", key, "damaged", check=True)
+
+    result = run_metadata_command(cluster, "restore", "--force", backup_path)
+    is_number_unknown = "the number of the last restore is unknown" in result.stderr
+    assert is_number_unknown == (damaged_key == "manifest")
+    if is_number_unknown:
+        run_metadata_command(cluster, "restore", "--force", "--number", 2, backup_path)
+    cluster.start_nodes(["mds0", *cluster.list_nodes("ds")])
+    finish_restore(cluster)
+    files.verify_files()
+
+
 def fork_history(files: ExpectedFiles, first_commit_count: int) -> bytes:
     """Leaves commits to /file on ds0 alone, and restores the backup from before them without ds0.
 

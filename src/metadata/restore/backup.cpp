@@ -50,7 +50,7 @@ void add_open_file(const State& state, const File& file, stored::PendingRestore&
   }
   for (const LayoutId layout_id : file.layout_ids) {
     pb::BackupWriter& writer = *pending.add_writers();
-    writer.set_file_id(file.id);
+    writer.set_file_id(file.id);  // Also its storage id: a migration leaves no padded stripe.
     writer.set_layout_id(layout_id);
     writer.set_last_transaction(state.layouts.at(layout_id).last_transaction);
   }
