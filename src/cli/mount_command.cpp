@@ -47,7 +47,7 @@ Status run_daemon(const fuse::MountOptions& options) {
   if (child_id < 0) return make_system_error(errno, "fork");
   char ready_byte = 0;
   if (child_id == 0) {
-    return fuse::run_mount(options, [&] {
+    return fuse::run_mount(options, log.get_number(), [&] {
       detach_from_caller(log);
       std::ignore = write(writer->get_number(), &ready_byte, 1);
     });
@@ -68,7 +68,7 @@ Status run_mount_command(const MountArguments& arguments) {
   }
   if (arguments.is_dry_run) return {};
   if (!arguments.is_foreground) return run_daemon(options);
-  return fuse::run_mount(options,
+  return fuse::run_mount(options, STDERR_FILENO,
                          [&] { spdlog::info("mounted {}", options.mount_point.native()); });
 }
 

@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -16,7 +17,7 @@ from applications.machines import Machines
 from applications.marks import needs_shared_mappings
 from applications.system_calls import expect_error
 from applications.test_signals import pause_servers, wait_until_blocked
-from support.processes import pause_process
+from support.processes import pause_process, wait_until
 from support.users import needs_root
 
 LIBC = ctypes.CDLL(None)
@@ -278,3 +279,22 @@ def test_create_that_a_forced_unmount_interrupts_replaces_no_file(start_cluster)
             assert read_result(writer) == "ECONNABORTED"
     machines.mounts[0].process.wait(60)
     assert not try_rename(machines)
+
+
+@pytest.mark.parametrize("method", ["terminate", pytest.param("detach", marks=needs_root), "kill"])
+def test_log_names_the_cause_of_an_exit_after_a_pause(start_cluster, method: str) -> None:
+    cluster = start_cluster(metadata_servers=1, data_servers=2)
+    mount = cluster.mount(name="paused")
+    process_id = mount.process.pid
+    with pause_process(process_id):
+        if method == "detach":
+            assert LIBC.umount2(bytes(mount.path), MNT_FORCE | MNT_DETACH) == 0
+        else:
+            os.kill(process_id, signal.SIGTERM if method == "terminate" else signal.SIGKILL)
+    assert mount.process.wait(60) == (-signal.SIGKILL if method == "kill" else 0)
+    expected = {"terminate": f"ends: it received SIGTERM from process {os.getpid()}",
+                "detach": "ends: it was unmounted, or its FUSE connection was aborted",
+                "kill": f"process {process_id}, crashed or was killed"}[method]
+    log_path = cluster.get_client_log_path("paused")
+    wait_until(lambda: expected in log_path.read_text(), f"the log has '{expected}'")
+    assert ("crashed" in log_path.read_text()) == (method == "kill")

@@ -1,6 +1,7 @@
 #include "fuse/lifecycle/crash_watchdog.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <linux/fuse.h>
 #include <poll.h>
 #include <sys/mman.h>
@@ -14,6 +15,7 @@
 #include <atomic>
 #include <csignal>
 #include <cstring>
+#include <ctime>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -41,10 +43,20 @@ bool is_daemon_ending(int daemon_status) {
   return status.is_zombie() || status.get_number("CoreDumping") != 0;
 }
 
-// True after `umount -f`. A blocking poll would wake the watchdog for each request.
-bool is_connection_aborted(int device) {
-  pollfd connection{.fd = device};
+// True for /dev/fuse after `umount -f`, and for a pipe without a writer. A blocking poll would wake
+// the watchdog for each request.
+bool is_disconnected(int descriptor) {
+  pollfd connection{.fd = descriptor};
   return poll(&connection, 1, 0) == 1;
+}
+
+// Another thread may have held the lock of the logger or of the time zone during the fork.
+void log_daemon_crash(int log_descriptor, pid_t daemon_id) {
+  const std::string line = fmt::format(
+      "error: the mount's daemon, process {}, crashed or was killed at Unix time {}; the kernel's "
+      "log may have the cause\n",
+      daemon_id, std::time(nullptr));
+  std::ignore = write(log_descriptor, line.data(), line.size());
 }
 
 // Inspecting a process needs the lock of its address space, whose holder may be waiting for the
@@ -101,6 +113,8 @@ void fail_request(int device, const fuse_in_header& request) {
 
 // Only the pages in use take memory.
 struct CrashWatchdog::SharedState {
+  pid_t daemon_id;
+  std::atomic<bool> is_stop_requested;
   std::atomic<dev_t> mount_device;
   HandleCounts writable_handles;   // Of ranks.
   HandleCounts read_only_handles;  // Of all processes.
@@ -129,11 +143,12 @@ CrashWatchdog::~CrashWatchdog() {
   stop_process();
 }
 
-Status CrashWatchdog::start_process(int device) {
+Status CrashWatchdog::start_process(int device, int log_descriptor) {
   void* memory = mmap(nullptr, sizeof(SharedState), PROT_READ | PROT_WRITE,
                       MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (memory == MAP_FAILED) return make_system_error(errno, "map the memory of the watchdog");
   state_ = static_cast<SharedState*>(memory);
+  state_->daemon_id = getpid();
   std::array<int, 2> pipe_ends{};
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return make_system_error(errno, "pipe2");
   const system::FileDescriptor input(pipe_ends[0]);
@@ -141,7 +156,8 @@ Status CrashWatchdog::start_process(int device) {
   const system::FileDescriptor status(open("/proc/self/status", O_RDONLY | O_CLOEXEC));
   watchdog_id_ = fork();
   if (watchdog_id_ < 0) return make_system_error(errno, "start the watchdog process");
-  if (watchdog_id_ == 0) run_watchdog(device, input.get_number(), status.get_number());
+  if (watchdog_id_ == 0)
+    run_watchdog(device, input.get_number(), status.get_number(), log_descriptor);
   return {};
 }
 
@@ -151,6 +167,7 @@ void CrashWatchdog::fail_requests() const {
 }
 
 void CrashWatchdog::stop_process() {
+  if (state_ != nullptr) state_->is_stop_requested = true;
   if (output_ >= 0) close(std::exchange(output_, -1));
   if (watchdog_id_ > 0) TEMP_FAILURE_RETRY(waitpid(watchdog_id_, nullptr, 0));
   watchdog_id_ = 0;
@@ -178,25 +195,31 @@ void CrashWatchdog::change_handle_count(pid_t process_id, bool is_writable, int3
   counts.by_process_id[process_id] += difference;
 }
 
-void CrashWatchdog::run_watchdog(int device, int input, int daemon_status) const {
+void CrashWatchdog::run_watchdog(int device, int input, int daemon_status,
+                                 int log_descriptor) const {
   sigset_t signals;
   sigfillset(&signals);
   pthread_sigmask(SIG_SETMASK, &signals, nullptr);
   prctl(PR_SET_NAME, "leasefs-watch");
   // Open copies of the daemon's sockets would hide its exit from the servers.
-  const int last_kept = std::max({device, input, daemon_status});
+  const std::array kept_descriptors = {device, input, daemon_status, log_descriptor};
+  const int last_kept = std::ranges::max(kept_descriptors);
   for (int number = 0; number < last_kept; ++number) {
-    if (number != device && number != input && number != daemon_status) close(number);
+    if (std::ranges::count(kept_descriptors, number) == 0) close(number);
   }
   closefrom(last_kept + 1);
   std::ignore = chdir("/");
   pollfd event{.fd = input, .events = POLLIN};
   while (poll(&event, 1, kDaemonCheckIntervalMs) <= 0 && !is_daemon_ending(daemon_status) &&
-         !is_connection_aborted(device)) {
+         !is_disconnected(device)) {
   }
   kill_writing_ranks();
   kill_reading_ranks();
   fail_requests_until_exit(device, input);
+  close(device);  // The write to the log may block.
+  if ((is_disconnected(input) || is_daemon_ending(daemon_status)) && !state_->is_stop_requested) {
+    log_daemon_crash(log_descriptor, state_->daemon_id);
+  }
   _exit(0);
 }
 

@@ -9,7 +9,7 @@
 //
 // It then fails the kernel's requests until the daemon has exited. A thread that invalidates pages
 // waits uninterruptibly for their write-back, and would keep the daemon and the connection alive.
-// See journal/fuse-mappings.md.
+// See journal/fuse-mappings.md. Finally it logs a crash or SIGKILL, which the daemon cannot log.
 #pragma once
 
 #include <sys/types.h>
@@ -32,7 +32,7 @@ class CrashWatchdog {
   ~CrashWatchdog();
 
   // Call it before the first request. `device` is the descriptor of /dev/fuse.
-  Status start_process(int device);
+  Status start_process(int device, int log_descriptor);
   // Makes the watchdog act as after a crash of the daemon.
   void fail_requests() const;
   // The same, and waits for the watchdog's exit. May be repeated.
@@ -56,7 +56,8 @@ class CrashWatchdog {
   class SlotReference;
 
   void change_handle_count(pid_t process_id, bool is_writable, int32_t difference);
-  [[noreturn]] void run_watchdog(int device, int input, int daemon_status) const;
+  [[noreturn]] void run_watchdog(int device, int input, int daemon_status,
+                                 int log_descriptor) const;
   void kill_writing_ranks() const;
   void kill_reading_ranks() const;
   void fail_requests_until_exit(int device, int input) const;

@@ -10,6 +10,7 @@
 #include "common/host.h"
 #include "fuse/intercept/regions.h"
 #include "fuse/intercept/shared_memory.h"
+#include "fuse/lifecycle/exit_signals.h"
 #include "fuse/lifecycle/mount_point.h"
 #include "fuse/operations/operations.h"
 
@@ -64,7 +65,8 @@ void enable_timeouts(FileSystem& file_system) {
 }
 
 Status serve_kernel(FileSystem& file_system, const MountOptions& options,
-                    Duration operation_timeout, const std::function<void()>& on_mounted) {
+                    Duration operation_timeout, int log_descriptor,
+                    const std::function<void()>& on_mounted) {
   // Not before the cluster has replied, or programs would write to the directory below the mount.
   MountAttachment attachment(options.mount_point);
   fuse_session* session = create_kernel_session(file_system, options);
@@ -78,21 +80,20 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
       if (is_session_connected(session)) attachment.detach_moved_mount();
       fuse_session_unmount(session);
     }
-    fuse_remove_signal_handlers(session);
+    remove_exit_signal_handlers();
     fuse_session_destroy(session);
   };
   const auto mount_at = [&](const std::filesystem::path& directory) -> Status {
-    if (fuse_set_signal_handlers(session) == 0 &&
-        fuse_session_mount(session, directory.c_str()) == 0) {
-      return {};
-    }
+    install_exit_signal_handlers(session);
+    if (fuse_session_mount(session, directory.c_str()) == 0) return {};
     return make_error(ErrorCode::kIo,
                       "cannot mount {}: it needs write access to the directory and to /dev/fuse, "
                       "and without root, fusermount3",
                       options.mount_point.native());
   };
   RETURN_IF_ERROR(attachment.attach_mount(mount_at));
-  RETURN_IF_ERROR(file_system.crash_watchdog.start_process(fuse_session_fd(session)));
+  RETURN_IF_ERROR(
+      file_system.crash_watchdog.start_process(fuse_session_fd(session), log_descriptor));
   // This sends no request, which nobody would serve yet.
   ASSIGN_OR_RETURN(const FileIdentity root, get_cached_identity(options.mount_point.c_str()));
   device = root.device;
@@ -117,6 +118,8 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
     file_system.crash_watchdog.fail_requests();
     enable_timeouts(file_system);
   });
+  spdlog::info("the mount at {} ends: {}", options.mount_point.native(),
+               status ? describe_exit_cause() : status.error().message);
   runtime.run_locked([&] { file_system.request_loop = nullptr; });
   file_system.unreleased_handles.read_queued_releases(session);
   return status;
@@ -155,7 +158,8 @@ Status select_subdirectory(FileSystem& file_system, const std::string& path) {
 
 }  // namespace
 
-Status run_mount(const MountOptions& options, const std::function<void()>& on_mounted) {
+Status run_mount(const MountOptions& options, int log_descriptor,
+                 const std::function<void()>& on_mounted) {
   // One thread sends about 2.5 GB/s to two mirrors, and a mount serves all ranks of its machine.
   const size_t io_thread_count = std::clamp<size_t>(get_usable_core_count() / 2, 2, 8);
   ASSIGN_OR_RETURN(auto config, client::load_client_config(options.config_path,
@@ -178,7 +182,10 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
   FileSystem file_system{context, *session, InodeBarrier(resolved_options.mount_point),
                          PathPrefetcher(resolved_options.mount_point), kernel_limits};
   Status status = select_subdirectory(file_system, options.subdirectory);
-  if (status) status = serve_kernel(file_system, resolved_options, operation_timeout, on_mounted);
+  if (status) {
+    status =
+        serve_kernel(file_system, resolved_options, operation_timeout, log_descriptor, on_mounted);
+  }
   enable_timeouts(file_system);
   // A program that is still writing has not finished its file. A layout that ends with the lease
   // tells the metadata server so.
