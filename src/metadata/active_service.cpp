@@ -142,7 +142,8 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
     if constexpr (requires { call.request.has_send_time(); }) command_order_.finish_execution();
     if constexpr (std::is_same_v<M, pb::GetSpace>) {
       // Write calls wait for this reply. Space grants are not journaled, but quota usage is.
-      const bool is_space_only = reply && reply->has_grant() && !reply->grant().has_quota();
+      const bool is_space_only = reply && reply->has_grant() && !reply->grant().has_quota() &&
+                                 !quota_grants_.has_pending_exemption();
       if (!is_space_only || !term_.has_leader_lease()) co_await term_.wait_until_durable();
     }
     if constexpr (kMayInvalidateQuotaGrants<M>) {

@@ -76,7 +76,13 @@ void QuotaGrants::update_file(FileId file_id) {
   const uint64_t invalidation_number =
       enters_quota || loses_free_overwrites ? ++invalidation_count_ : previous->invalidation_number;
   if (previous != nullptr) remove_file(file_id, keys);
-  if (keys.empty()) return;
+  if (keys.empty()) {
+    if (file != nullptr && file->open_transaction_count > 0) {
+      ++pending_exemption_count_;
+      term_.run_when_durable([this] { --pending_exemption_count_; });
+    }
+    return;
+  }
 
   FileQuota& quota = files_[file_id] = {.keys = keys,
                                         .invalidation_number = invalidation_number,

@@ -34,6 +34,9 @@ class QuotaGrants {
   // Recalls the grants that a change of limits, owners or names has invalidated. Call it after such
   // a change, and periodically because a client may miss a recall.
   void recall_invalid_grants();
+  // True while a record that takes an open file out of its last quota is not durable. A failover
+  // could undo it, so a grant without a quota must wait for the journal.
+  [[nodiscard]] bool has_pending_exemption() const { return pending_exemption_count_ > 0; }
   // Increases whenever a file that is open for writing enters a quota, or gets a hole while its
   // writers presume that it has none, and in invalidate_excess_grants().
   [[nodiscard]] uint64_t get_invalidation_count() const { return invalidation_count_; }
@@ -100,6 +103,7 @@ class QuotaGrants {
   SpaceService& space_;
   uint64_t scope_version_ = 0;
   uint64_t invalidation_count_ = 0;
+  size_t pending_exemption_count_ = 0;
   std::map<FileId, FileQuota> files_;  // Open for writing, and subject to a byte limit.
   std::map<QuotaKey, Account> accounts_;
   // Layouts whose grant was made without regard to their present quotas.

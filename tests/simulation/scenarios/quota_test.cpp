@@ -42,6 +42,10 @@ class QuotaTest : public testing::TestWithParam<uint64_t> {
         Writer{machine, simulator.run_task(machine.get_session()->open(request)).value()});
   }
 
+  Task<> send_request(pb::SetQuota::Request request) {
+    std::ignore = co_await cluster.call_as_operator<pb::SetQuota>(request);
+  }
+
   // Succeeds if the first error is kQuotaExceeded.
   Task<Status> append_until_refused(Writer& writer) {
     Random& random = simulator.get_random();
@@ -90,6 +94,28 @@ TEST_P(QuotaTest, WritersReachTheLimitAcrossFailover) {
                       active.start_process();
                     });
   fill_quota();
+}
+
+TEST_P(QuotaTest, RemovalThatAFailoverUndoesAdmitsNoWrite) {
+  pb::SetQuota::Request removal;
+  removal.mutable_subject()->set_kind(pb::QUOTA_KIND_USER);
+  removal.set_max_bytes(0);
+  ASSERT_THAT(simulator.run_task(cluster.call_as_operator<pb::SetQuota>(removal)), is_ok());
+  Writer& writer = open_writer();
+  MetadataMachine& active = *cluster.find_active_server();
+  cluster.get_store().set_reachable(active.get_node(), false);
+  removal.mutable_subject()->set_kind(pb::QUOTA_KIND_DIRECTORY);
+  // The canceled call is not repeated at the next server.
+  TaskScope calls;
+  calls.spawn(send_request(removal));
+  simulator.run_for(50ms);
+  calls.cancel_all();
+
+  const Timer timer(cluster.get_operator_node(), 200ms, [&] { active.crash_process(); });
+  const std::string bytes(kLimitBytes + 1, 'x');
+  const std::array pieces{client::WritePiece{0, bytes}};
+  EXPECT_THAT(simulator.run_task(writer.file->write(pieces), 60s),
+              fails_with(ErrorCode::kQuotaExceeded));
 }
 
 TEST_P(QuotaTest, GrantOfCrashedClientReturnsToOthers) {
