@@ -4,7 +4,10 @@ import fcntl
 import mmap
 import os
 
-from cluster.restores import finish_restore, restore_backup, take_backup, wait_until_fsck_passes
+import pytest
+
+from cluster.restores import (finish_restore, list_lost_files, restore_backup, restore_cluster,
+                              take_backup, wait_until_fsck_passes)
 from cluster.workloads import MIB, assert_same_bytes, generate_bytes
 from support.processes import wait_until
 
@@ -119,3 +122,14 @@ def test_restore_finds_the_data_of_migrated_files(start_cluster):
     cluster.run_command("lost-found", "recover", copy["id"], "/recovered")
     cluster.run_command("accept-loss", "/recovered")
     assert_same_bytes(client.read_file("/recovered"), data["/later"], "file")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the replicas of the new form do not store the id of their file")
+def test_restore_of_an_earlier_backup_keeps_the_path_of_a_migrated_file(start_cluster):
+    cluster = start_cluster(metadata_servers=1, data_servers=2)
+    cluster.run_command("put", "-", "/file", input="saved")
+    backup_path = take_backup(cluster)
+    cluster.run_command("migrate", "/file", "--stripe-count=1", "--stripe-unit=64K")
+    restore_cluster(cluster, backup_path)
+    assert all(file["path"] == "/file" for file in list_lost_files(cluster).values())

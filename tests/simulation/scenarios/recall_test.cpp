@@ -194,6 +194,22 @@ TEST_F(RecallScenario, RanksThatTruncateToOneSizeInTurnCauseAtMostTwoFences) {
   EXPECT_EQ(read_file(), std::string(kRankCount, 'x'));
 }
 
+// The previous process may still run elsewhere, and cannot acknowledge the append's fence.
+TEST_F(RecallScenario, AppendWaitsAtMostALeaseAfterAServerReturnsEmpty) {
+  Client& first = add_client();
+  Client& second = add_client();
+  ASSERT_THAT(run_task(append_records(*first.file, 'a', 1)), is_ok());
+  DataMachine& server = find_first_replica();
+  server.crash_process();
+  server.wipe_disks();
+  server.start_process();
+  simulator.run_for(1s);
+  auto append = start_task(append_records(*second.file, 'b', 1), kLease / 2);
+  EXPECT_FALSE(append.is_ready());
+  EXPECT_THAT(run_task(std::move(append), kLease / 2 + 1s), is_ok());
+  EXPECT_EQ(read_file(), std::string(10, 'a') + std::string(10, 'b'));
+}
+
 TEST_F(RecallScenario, ReturnWithoutARecallOrASegmentSucceeds) {
   Client& client = add_client();
   for (const ByteRange range : {ByteRange{}, kWholeFile, kWholeFile}) {

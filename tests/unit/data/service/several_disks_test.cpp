@@ -1,4 +1,6 @@
 // Server 0 has three disks.
+#include <gtest/gtest-spi.h>
+
 #include "data/disk/replica_key.h"
 #include "unit/data/server_fixture.h"
 
@@ -119,21 +121,27 @@ TEST_F(SeveralDisksTest, RemovesOldCopyOfReturningDisk) {
 }
 
 // The parameter is the disk that gets room for the copy. The restart prefers one of the two disks.
-struct ReassignedCopyTest : SeveralDisksTest, testing::WithParamInterface<size_t> {};
+struct ReassignedCopyTest : SeveralDisksTest, testing::WithParamInterface<size_t> {
+  static constexpr uint64_t kReplicaSize = 48 * kMiB;
+
+  // Starts a copy to disk 1, which it does not fit.
+  void start_oversized_copy() {
+    place_replica(0, std::nullopt);
+    for (uint64_t offset = 0; offset < kReplicaSize; offset += kMiB) commit_bytes(offset, kMiB);
+    trim_records();
+    for (size_t index = 0; index < kDiskCount; ++index) {
+      disks_.get_disk(index).get_options().capacity_bytes = index == 1 ? kReplicaSize : kMiB;
+    }
+    simulator_.run_for(5s);
+    metadata_.copy_bytes = kReplicaSize;
+    metadata_.copy_bytes_per_second = 8 * kMiB;
+    place_replica(0, pb::REPLICA_SYNCING);
+  }
+};
 INSTANTIATE_TEST_SUITE_P(TargetDisk, ReassignedCopyTest, testing::Values(0, 2));
 
 TEST_P(ReassignedCopyTest, CompletesAfterARestart) {
-  constexpr uint64_t kReplicaSize = 48 * kMiB;
-  place_replica(0, std::nullopt);
-  for (uint64_t offset = 0; offset < kReplicaSize; offset += kMiB) commit_bytes(offset, kMiB);
-  trim_records();
-  for (size_t index = 0; index < kDiskCount; ++index) {
-    disks_.get_disk(index).get_options().capacity_bytes = index == 1 ? kReplicaSize : kMiB;
-  }
-  simulator_.run_for(5s);
-  metadata_.copy_bytes = kReplicaSize;
-  metadata_.copy_bytes_per_second = 8 * kMiB;
-  place_replica(0, pb::REPLICA_SYNCING);
+  start_oversized_copy();
   ASSERT_FALSE(wait_until_complete(0, 20s));
   ASSERT_EQ(find_disks_with_log(), std::vector<size_t>{1});
 
@@ -149,6 +157,17 @@ TEST_P(ReassignedCopyTest, CompletesAfterARestart) {
             content_.substr(kReplicaSize - kMiB));
   EXPECT_TRUE(
       simulator_.run_until([&] { return find_disks_with_log() == std::vector{GetParam()}; }, 60s));
+}
+
+// An expected failure: the copy stays on its disk, because no other may have the batch.
+TEST_P(ReassignedCopyTest, KnownIssueCopyWithABatchLeavesAFullDisk) {
+  start_oversized_copy();
+  simulator_.run_for(1s);
+  get_value(write_batch(0, {{2, 1, 0}, 0, generate_bytes(1000, 7), 1000}, make_ticket(2)));
+  ASSERT_FALSE(wait_until_complete(0, 20s));
+  ASSERT_EQ(find_disks_with_log(), std::vector<size_t>{1});
+  disks_.get_disk(GetParam()).get_options().capacity_bytes = kGiB;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_until_complete(0, 60s)), "wait_until_complete");
 }
 
 TEST_F(SeveralDisksTest, StartsWithNewerOfTwoCopies) {
