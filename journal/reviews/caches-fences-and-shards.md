@@ -34,3 +34,12 @@ Not tested: a failover to a standby, `--wait`, `-r`, other users than root, and 
 
 In two tries, a second `metadata restore --force` chose the number of the first, so the data servers exited and asked for `--number 2`. The likely cause is a failed read of etcd, which
 `choose_restore_number` takes for missing metadata. A try on a cluster without migrations did not show it.
+
+## What became of the findings
+
+| Finding | Outcome |
+| --- | --- |
+| The mount's exit | The cause stays unknown, but no path is silent any more. SIGHUP, SIGINT, SIGTERM and an unmount logged nothing, and a stopped daemon acts on them only when it resumes. The kernel itself sends SIGHUP to a process group that becomes orphaned while a member is stopped, which a test script can cause. No timer ends the daemon, and the watchdog does not take a stop for a crash. |
+| The number of the second restore | Not reproduced in three tries with migrations. A damaged journal entry did cause it; the number now comes from the snapshot then. After etcd has been emptied, only the disks know of the first restore, and they refuse its number as designed. |
+| Appends after an empty disk | Specified: it is the [fence of a replaced server](../bugs/fence-misses-replaced-server.md) (`AppendWaitsAtMostALeaseAfterAServerReturnsEmpty`). |
+| `add_open_file` lists a writer by file id, and data servers look it up by storage id | No bug. Only files with stripes from before format 6 are listed so, and a migration replaces those stripes. |
