@@ -9,6 +9,7 @@ import pytest
 from applications.marks import needs_shared_mappings
 from support.processes import wait_until
 
+DEFAULT_EVICTION_TIMEOUT_SECONDS = 120
 STORE_AND_WAIT = """
 import mmap, os, sys
 mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
@@ -32,7 +33,7 @@ def test_file_with_lost_stores_replaces_no_other_after_a_recall(cluster, is_leas
     mount.process.kill()
     if is_lease_expired:
         wait_until(lambda: client.get_attributes("/state.tmp")["open_transaction_count"] == 0,
-                   "the mount's lease ends")
+                   "the mount's lease ends", timeout=2 * DEFAULT_EVICTION_TIMEOUT_SECONDS)
     with contextlib.suppress(OSError):
         client.rename_file("/state.tmp", "/state")
     assert client.read_file("/state").count(0) == 0
