@@ -209,7 +209,7 @@ Open:
 - [A write stalls if two data servers have slow links](bugs/two-slow-servers.md)
 - [A rewrite may end before the unannounced writes of a crashed client (open)](bugs/unannounced-growth.md)
 - [The deleting user needs `--to` for another user's tree from before an upgrade (superseded)](bugs/undelete-of-old-shared-tree.md)
-- [A write-back saves one extent per run of changed bytes (open)](bugs/write-back-omits-unchanged-bytes.md)
+- [A write-back saves one extent per run of changed bytes](bugs/write-back-omits-unchanged-bytes.md)
 
 Fixed; an entry names any part that remains:
 

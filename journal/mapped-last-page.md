@@ -89,7 +89,7 @@ simulation has no pins.
 | --- | --- |
 | `test_store_during_extensions_by_two_machines_is_saved_or_reported` | Fixed |
 | `test_unlock_needs_no_journal_record_for_each_page` | Fixed |
-| `test_completely_stored_file_is_charged_in_full` | Still open. A whole page could replace the rest of a write call that a recall has split, or another machine's concurrent write-back. |
+| `test_completely_stored_file_is_charged_in_full` | [Fixed later](bugs/write-back-omits-unchanged-bytes.md). A whole page could replace the rest of a write call that a recall has split, or another machine's concurrent write-back. |
 | `test_mapped_buffer_may_be_evicted_during_a_library_write` | Still open before Linux 6.11; not examined |
 | `test_stores_beside_another_machines_write_to_the_page_are_saved` | Deviation: `fuse_page_mkwrite` sends no request |
 | `test_copy_sees_a_commit_without_another_call` | Deviation: `generic_copy_file_checks` shortens the copy to `i_size` |

@@ -146,4 +146,4 @@ Each row of the first three tables of known issues at commit 071fcf7, in their o
 | `test_client_that_reaches_three_of_eight_servers_saves_a_file` | Partly fixed | A mount waits. The last resort now begins 30 s before a library client's timeout, or at once. Moving a shared or large file for one client stays refused, because every other writer would wait |
 | `KnownIssueHolderBehindVerySlowLinksLosesItsWrites` | No bug | The simulator's network reports no acknowledged bytes |
 | `test_stores_beside_another_machines_write_to_the_page_are_saved` | Deviation | `fuse_page_mkwrite` sends no request |
-| `test_completely_stored_file_is_charged_in_full` | Open | A whole page could replace another writer's uncommitted bytes |
+| `test_completely_stored_file_is_charged_in_full` | Fixed | The write-back [asks for pending writes](bugs/write-back-omits-unchanged-bytes.md) |

@@ -1,4 +1,4 @@
-# A write-back saves one extent per run of changed bytes (open)
+# A write-back saves one extent per run of changed bytes
 
 **Found by.** An independent tester, a model.
 
@@ -16,7 +16,23 @@ eighth comparison, instead of checking the epoch, still reached `index_memory`.
 
 **Cost.** One STAT per write-back. A store of one byte writes a page, and a lost write-back can mark that page. The first one also [charges it](write-back-exhausts-quota.md).
 
-**Open.** Beside another writable descriptor, and in a marked file, the unit is still one byte: unchanged bytes could
-overwrite a running write with an earlier stamp. [So it is with an unreported loss](partial-store-counted-as-rewrite.md), and a rewrite that leaves a byte unchanged ends no loss.
+**Beside other writers** the unit first stayed one byte, so two machines that stored into different halves of one array still reached `index_memory`. Their writable layouts were
+only a proxy for the hazard: a write with an earlier stamp that the comparison does not see. The write-back now asks for exactly those, with CHECKPENDING.
 
-**Test.** tests/applications/test_allocated_bytes.py. `test_completely_stored_file_is_charged_in_full[True]` and `test_complete_rewrite_ends_an_unreported_loss[True]` are expected to fail.
+| Option | Verdict |
+| --- | --- |
+| Rely on the flush of the read | It misses the rest of a split call, and another machine's reserved stamps |
+| An exclusive segment on the pages | A recall and a fence for each write-back, and it misses the same two |
+| The unchanged bytes get a lower stamp | As many extents as before |
+| The reply to LAYOUTFLUSH lists the running writes | No further round trip, but a layout without a segment would have to be flushed, and so evicted if it is paused |
+| A separate query that commits and revokes nothing | Chosen. No answer means single bytes, as before. It costs one request, and one callback to each writable layout that concurrent write-backs share. |
+
+Two mounts store 16 MiB of random bytes each into one file, on one machine with a load average of 200 to 360; three alternating runs, the slower mount. The `msync` took 5.2, 5.5 and 2.9 s before, and 2.3, 2.1 and 2.7 s now.
+An `msync` of one page took 20, 18 and 49 ms before, and 16, 16 and 17 ms now. So the query's cost is below that noise; it was not measured with many writers or a round trip.
+With the answer ignored, `test_concurrent_write_backs_of_one_page_save_each_store_or_fail` lost a store silently.
+
+**Specified.** The unit is one byte while another layout has a pending write in the same request's pages or does not answer, and in a marked file.
+[So it is with an unreported loss](partial-store-counted-as-rewrite.md), and a rewrite that leaves a byte unchanged ends no loss.
+
+**Tests.** tests/applications/test_allocated_bytes.py and tests/simulation/scenarios/pending_writes_test.cpp. `test_completely_stored_file_is_charged_in_full` got a lease of 100 s, so that a
+busy machine cannot make the other mount miss the query's timeout. The random simulation has no write-backs, and so no CHECKPENDING.

@@ -258,6 +258,8 @@ void ActiveService::add_handlers() {
                             &QuotaGrants::get_space);
   add_handler<pb::LeaseStamps>(kDurableRead, stamp_leases_, &StampLeases::lease_stamps);
   add_handler<pb::SyncRead>(kNewWork, sync_reads_, &SyncReadService::synchronize_read);
+  add_handler<pb::CheckPendingWrites>(kNewWork, pending_writes_,
+                                      &PendingWriteService::check_pending_writes);
   add_handler<pb::ContinueMigration>(kNewWork, migrations_, &MigrationService::continue_migration);
 
   add_handler<pb::SetQuota>(kOperator, quotas_, &QuotaService::set_quota);

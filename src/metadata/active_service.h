@@ -12,6 +12,7 @@
 #include "metadata/layout/layout_service.h"
 #include "metadata/layout/lock_service.h"
 #include "metadata/layout/open_path_service.h"
+#include "metadata/layout/pending_write_service.h"
 #include "metadata/layout/placement_announcer.h"
 #include "metadata/layout/soft_layout_service.h"
 #include "metadata/layout/sync_read_service.h"
@@ -126,6 +127,7 @@ class ActiveService {
   CommandAttributes command_attributes_{term_, attributes_, trash_};
   KeyService keys_{term_, sessions_, leases_, fences_, servers_, directory_leases_};
   SyncReadService sync_reads_{term_, sessions_, recalls_, encoder_};
+  PendingWriteService pending_writes_{term_, sessions_};
   ControlService control_{term_, servers_, fences_, tracker_, updates_, repair_};
   StatusService status_{term_,   sessions_, servers_, grace_,
                         leases_, tracker_,  repair_,  rebalancer_};

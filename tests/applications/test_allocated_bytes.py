@@ -10,18 +10,16 @@ from pathlib import Path
 
 import pytest
 
+from applications.interpreter import (
+    execute_successfully, read_result, send_line, start_interpreter)
 from support.cluster import Cluster
 from support.loop_disk import limit_disk_sizes
 from support.processes import wait_until
 
 MIB = 1 << 20
 StartCluster = Callable[..., Cluster]
-
-
-def parametrize_trigger(name: str, reason: str,
-                        raises: type[Exception] = AssertionError) -> pytest.MarkDecorator:
-    return pytest.mark.parametrize(name, [False, pytest.param(True, marks=pytest.mark.xfail(
-        strict=True, raises=raises, reason=reason))])
+# A write-back saves single bytes if another writer does not answer within a tenth of the lease.
+LONG_LEASE = "100s"
 
 
 def get_used_bytes(cluster: Cluster) -> int:
@@ -78,10 +76,10 @@ def test_file_without_counted_bytes_has_one_block(start_cluster: StartCluster) -
     assert path.stat().st_blocks == 1
 
 
-@parametrize_trigger("has_other_writer", "stored zero bytes stay holes beside a writer")
+@pytest.mark.parametrize("has_other_writer", [False, True])
 def test_completely_stored_file_is_charged_in_full(
         start_cluster: StartCluster, has_other_writer: bool) -> None:
-    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    cluster = start_cluster(data_servers=2, metadata_servers=1, lease=LONG_LEASE)
     path, other_path = (cluster.mount().path / "file" for _ in range(2))
     os.mknod(path)
     with open(other_path, "r+b" if has_other_writer else "rb"):
@@ -112,6 +110,30 @@ def test_array_of_small_integers_fits_an_index_of_its_own_size(
     (store_file if is_mapped else Path.write_bytes)(path, data)
     is_intact = path.read_bytes() == data
     assert is_intact
+
+
+def test_array_that_two_machines_store_fits_an_index_of_its_own_size(
+        start_cluster: StartCluster) -> None:
+    """One extent for each run of nonzero bytes would need more than index_memory."""
+    cluster = start_cluster(data_servers=2, metadata_servers=1, lease=LONG_LEASE)
+    for node in cluster.list_nodes("ds"):
+        cluster.reconfigure_node(node, index_memory="64M")
+    paths = [cluster.mount().path / "file" for _ in range(2)]
+    size, row = 16 * MIB, array.array("i", range(1, 129)).tobytes()
+    data = row * (size // len(row))
+    with open(paths[0], "wb") as file:
+        file.truncate(2 * size)
+    with start_interpreter(paths[0]) as first_writer, start_interpreter(paths[1]) as second_writer:
+        writers = [first_writer, second_writer]
+        for writer, offset in zip(writers, [0, size]):
+            execute_successfully(
+                writer, f"import mmap; mapping = mmap.mmap(descriptor, {size}, offset={offset})")
+        for writer in writers:
+            send_line(writer, f"mapping[:] = {row!r} * {size // len(row)}; mapping.flush()")
+        assert [read_result(writer) for writer in writers] == ["ok", "ok"]
+    is_intact = paths[0].read_bytes() == 2 * data
+    assert is_intact
+    assert paths[0].stat().st_blocks * 512 == 2 * size
 
 
 @pytest.mark.parametrize("is_mapped", [False, True])

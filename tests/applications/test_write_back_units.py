@@ -6,6 +6,8 @@ from collections.abc import Callable
 
 import pytest
 
+from applications.interpreter import (
+    execute_line, execute_successfully, read_result, send_line, start_interpreter)
 from applications.machines import Machines
 from applications.test_rewrite_recognition import (
     crash_writer_mount, rename_and_read, start_writer, wait_for_abort)
@@ -37,3 +39,27 @@ def test_store_into_one_field_of_each_record_is_no_rewrite(
             lambda: not machines.cluster.run_json_command("stat", "/new")["may_be_incomplete"],
             "may_be_incomplete is cleared")
     assert rename_and_read(machines)[:16] == b"old"
+
+
+def test_concurrent_write_backs_of_one_page_save_each_store_or_fail(
+        start_cluster: StartCluster) -> None:
+    """A whole page would replace the store of the write-back with the earlier stamps."""
+    machines = Machines(start_cluster(data_servers=2, metadata_servers=1), 2)
+    with (start_interpreter(machines.paths[0] / "unused") as first_writer,
+          start_interpreter(machines.paths[1] / "unused") as second_writer):
+        writers = [first_writer, second_writer]
+        for round_index in range(40):
+            paths = [directory / f"file{round_index}" for directory in machines.paths]
+            paths[0].write_bytes(b"." * mmap.PAGESIZE)
+            for offset, (writer, path) in enumerate(zip(writers, paths)):
+                execute_successfully(
+                    writer, f"import mmap; descriptor = os.open('{path}', os.O_RDWR)",
+                    f"mapping = mmap.mmap(descriptor, 0); mapping[{offset}] = ord('x')")
+            for writer in writers:
+                send_line(writer, "mapping.flush()")
+            results = [read_result(writer) for writer in writers]
+            assert set(results) <= {"ok", "EIO"}
+            for writer in writers:
+                execute_line(writer, "mapping.close(); os.close(descriptor)")
+            if results == ["ok", "ok"]:
+                assert paths[0].read_bytes()[:3] == b"xx."

@@ -109,6 +109,9 @@ class DeferredFile final : public File, public std::enable_shared_from_this<Defe
   Task<Result<ReservedStamps>> reserve_stamps(ByteRange range, size_t piece_count) override {
     return forward_call(&File::reserve_stamps, range, piece_count);
   }
+  Task<Result<bool>> is_range_idle(ByteRange range) override {
+    return forward_call(&File::is_range_idle, range);
+  }
   Task<Status> write_with_stamps(std::span<const WritePiece> pieces,
                                  ReservedStamps stamps) override {
     return forward_call(&File::write_with_stamps, pieces, stamps);

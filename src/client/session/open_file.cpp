@@ -146,6 +146,18 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
     });
   }
 
+  Task<Result<bool>> is_range_idle(ByteRange range) override {
+    CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
+    pb::CheckPendingWrites::Request request;
+    *request.mutable_range() = encode_range(range);
+    CO_ASSIGN_OR_RETURN(
+        const auto reply,
+        co_await run_on_handle<Result<pb::CheckPendingWrites::Reply>>([&](Handle& handle) {
+          return handle.get_layout().call<pb::CheckPendingWrites>(request);
+        }));
+    co_return reply.is_range_idle();
+  }
+
   Task<Status> write_with_stamps(std::span<const WritePiece> pieces,
                                  ReservedStamps stamps) override {
     CO_ASSIGN_OR_RETURN(const ByteRange range, get_hull(pieces));

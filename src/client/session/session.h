@@ -68,6 +68,8 @@ struct ReservedStamps {
   size_t count = 0;
   uint64_t clock_violation_count = 0;
   bool depends_on_clock = false;
+  // Counts as a pending write of the layout while a copy of this pointer exists.
+  std::shared_ptr<const ByteRange> range;
 };
 
 // Keeps other handles from raising the size of a file, by a write or a resize.
@@ -133,8 +135,11 @@ class File {
   // Null if the File is read-only. Thread-safe.
   virtual StagingLanes* get_staging_lanes() = 0;
   // For a write that depends on a read of `range`. A read after this call sees the writes that the
-  // stamps outrank, so no write can come between the two unnoticed and be replaced.
+  // stamps outrank, except for calls that are still running; see is_range_idle().
   virtual Task<Result<ReservedStamps>> reserve_stamps(ByteRange range, size_t piece_count) = 0;
+  // Call it between reserve_stamps() and that read. True if no other layout has a write in `range`
+  // that has stamps and is uncommitted or lost. Only then may unchanged bytes be written too.
+  virtual Task<Result<bool>> is_range_idle(ByteRange range) = 0;
   // Fails with kWouldBlock, and writes nothing, if the layout of `stamps` has ended.
   virtual Task<Status> write_with_stamps(std::span<const WritePiece> pieces,
                                          ReservedStamps stamps) = 0;

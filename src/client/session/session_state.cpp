@@ -23,6 +23,7 @@ SessionState::SessionState(Runtime& runtime, rpc::Network& network,
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_recall);
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_change);
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_flush);
+  dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_pending_writes);
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_view_revocation);
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_cache_revocation);
   dispatcher_->add_handler(rpc::Role::kServer, this, &SessionState::serve_space_recall);
@@ -285,6 +286,22 @@ Task<Result<rpc::Response<pb::LayoutFlush>>> SessionState::serve_flush(
   }
   CO_RETURN_IF_ERROR(co_await loss_reporter_.wait_until_reported());
   co_return pb::LayoutFlush::Reply();
+}
+
+Task<Result<rpc::Response<pb::ListPendingWrites>>> SessionState::serve_pending_writes(
+    rpc::Call<pb::ListPendingWrites> call) {
+  const LayoutId layout_id = call.request.layout_id();
+  const auto handle = co_await wait_for_handle(layout_id);
+  if (!handle || !handle->get_layout().get_status()) {
+    co_return make_error(ErrorCode::kNoMatchingLayout, "layout {} is unknown or has ended",
+                         layout_id);
+  }
+  pb::ListPendingWrites::Reply reply;
+  const RangeSet ranges = handle->get_writer().get_pending_ranges();
+  ranges.intersect(decode_range(call.request.range())).encode_ranges(*reply.mutable_ranges());
+  // The metadata server must have the mark of a refused write before this reply.
+  CO_RETURN_IF_ERROR(co_await loss_reporter_.wait_until_reported());
+  co_return reply;
 }
 
 Task<Result<rpc::Response<pb::RevokeView>>> SessionState::serve_view_revocation(

@@ -12,6 +12,7 @@
 #include "client/session/qos_policy.h"
 #include "client/session/request_sharer.h"
 #include "client/session/unlock_retrier.h"
+#include "protocol/pending_writes.pb.h"
 
 namespace leasefs::client {
 
@@ -177,6 +178,8 @@ class SessionState {
   Task<Result<rpc::Response<pb::LayoutRecall>>> serve_recall(rpc::Call<pb::LayoutRecall> call);
   Task<Result<rpc::Response<pb::LayoutChanged>>> serve_change(rpc::Call<pb::LayoutChanged> call);
   Task<Result<rpc::Response<pb::LayoutFlush>>> serve_flush(rpc::Call<pb::LayoutFlush> call);
+  Task<Result<rpc::Response<pb::ListPendingWrites>>> serve_pending_writes(
+      rpc::Call<pb::ListPendingWrites> call);
   Task<Result<rpc::Response<pb::RevokeView>>> serve_view_revocation(rpc::Call<pb::RevokeView> call);
   Task<Result<rpc::Response<pb::RevokeCache>>> serve_cache_revocation(
       rpc::Call<pb::RevokeCache> call);

@@ -78,7 +78,10 @@ Task<Result<ReservedStamps>> Writer::reserve_stamps(ByteRange range, size_t coun
                               .first_time = first->time,
                               .count = count,
                               .clock_violation_count = clock.get_violation_count(),
-                              .depends_on_clock = !layout_.is_only_writer()};
+                              .depends_on_clock = !layout_.is_only_writer(),
+                              .range = std::make_shared<const ByteRange>(range)};
+  std::erase_if(reserved_ranges_, [](const auto& reserved) { return reserved.expired(); });
+  reserved_ranges_.push_back(stamps.range);
   last_call_time_ = first->advance_by(count - 1).advance_by(layout_.get_stamp_margin().count());
   last_stamp_ = std::max(last_stamp_, last_call_time_);
   only_writer_version_.reset();  // A merge must not raise an earlier write above these stamps.
@@ -132,7 +135,11 @@ bool Writer::must_append_yield() const {
 
 Task<Status> Writer::run_call(WriteCall& call) {
   call.stream.begin_call();
-  const absl::Cleanup on_exit = [&call] { call.stream.finish_call(); };
+  running_calls_.push_back(&call);
+  const absl::Cleanup on_exit = [this, &call] {
+    std::erase(running_calls_, &call);
+    call.stream.finish_call();
+  };
   while (!call.is_complete()) {
     if (!try_admit_call(call)) {
       const pb::WriteWaitReason reason = call.lacks_space ? pb::WAIT_SPACE : pb::WAIT_LAYOUT;
@@ -405,6 +412,18 @@ RangeSet Writer::get_uncommitted_ranges() const {
   take_staged_writes();
   RangeSet ranges = committing_ ? committing_->ranges : RangeSet();
   for (const ByteRange range : open_->ranges.get_ranges()) ranges.add_range(range);
+  return ranges;
+}
+
+RangeSet Writer::get_pending_ranges() const {
+  RangeSet ranges = get_uncommitted_ranges();
+  // The rest of a call that a commit has split keeps its stamps, also without a segment.
+  for (const WriteCall* call : running_calls_) {
+    if (call->first_stamp) ranges.add_range(call->range);
+  }
+  for (const std::weak_ptr<const ByteRange>& reserved : reserved_ranges_) {
+    if (const auto range = reserved.lock()) ranges.add_range(*range);
+  }
   return ranges;
 }
 

@@ -97,6 +97,8 @@ class Writer final : private Stager::Target {
   [[nodiscard]] RangeSet get_uncommitted_ranges() const;
   // The same writes one by one. Requires SessionOptions::marks_lost_writes.
   [[nodiscard]] std::vector<LostWrite> list_uncommitted_writes() const;
+  // get_uncommitted_ranges(), the running calls that have stamps, and the reserved ranges.
+  [[nodiscard]] RangeSet get_pending_ranges() const;
   // These two also count lost writes.
   [[nodiscard]] bool has_uncommitted_writes(const WriteStream& stream) const {
     take_staged_writes();
@@ -181,6 +183,8 @@ class Writer final : private Stager::Target {
   // no other.
   std::optional<LayoutVersion> only_writer_version_;
   ClusterTime only_writer_stamp_ = 0;
+  std::vector<const WriteCall*> running_calls_;
+  std::vector<std::weak_ptr<const ByteRange>> reserved_ranges_;  // See ReservedStamps::range.
   size_t admitted_call_count_ = 0;
   uint64_t admitted_end_ = 0;  // Of the calls since that count was last 0.
   size_t pause_count_ = 0;

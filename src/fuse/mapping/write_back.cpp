@@ -76,15 +76,10 @@ class StoreCheck final : public Precondition {
   std::string content_before_split_;
 };
 
-// Returns the unit in which a write-back may save unchanged bytes with its stores. Fetch
-// `attributes` after reserving the stamps and before reading the file, while the mount has no
-// direct write. Unchanged bytes would overwrite a write that has an earlier stamp and that the read
-// does not see, so there must be no such write.
-size_t choose_store_unit(const pb::Attributes& attributes) {
-  // is_only_writer() would miss a call that a recall has split, whose layout has no segment.
-  if (attributes.open_transaction_count() != 1 || attributes.is_incomplete()) return 1;
-  // A store into a part of a page must not count as a rewrite of the lost bytes in the rest.
-  return attributes.may_be_incomplete() ? 1 : get_page_size();
+Task<Result<bool>> is_range_idle(FuseHandle& handle, ByteRange range) {
+  const std::shared_ptr<client::File> file = handle.file;
+  if (!file) co_return make_error(ErrorCode::kBadHandle, "the handle is closed");
+  co_return co_await file->is_range_idle(range);
 }
 
 Task<Status> report_lost_stores(FuseHandle& handle, std::span<const client::WritePiece> stores,
@@ -128,14 +123,14 @@ class WriteBack {
     const std::span<char> content(content_.data(), content_.size());
     // A write that the comparison does not see must outrank the stores. At most every second byte
     // starts a run of them.
+    const ByteRange range{pages_.offset, pages_.offset + content.size()};
     ASSIGN_OR_RETURN(const client::ReservedStamps stamps,
-                     request_.run_task(handle_.file->reserve_stamps(
-                         {pages_.offset, pages_.offset + content.size()}, content.size() / 2)));
+                     request_.run_task(handle_.file->reserve_stamps(range, content.size() / 2)));
     unit_size_ = 1;
     if (handle_.inode->direct_write_count == 0) {
       ASSIGN_OR_RETURN(const auto attributes,
                        fetch_attributes(request_, make_location(handle_.file_id)));
-      unit_size_ = choose_store_unit(attributes);
+      ASSIGN_OR_RETURN(unit_size_, choose_store_unit(attributes, range));
       // Holes of less than a page may be zeros that were stored into the last one.
       is_sparse_ = attributes.hole_bytes() >= get_page_size();
     }
@@ -168,6 +163,19 @@ class WriteBack {
   [[nodiscard]] const WritePieces& get_lost_pieces() const { return lost_pieces_; }
 
  private:
+  // Returns the unit in which a write-back may save unchanged bytes with its stores. Fetch
+  // `attributes` and call it after reserving the stamps and before reading the file, while the
+  // mount has no direct write. Unchanged bytes would overwrite a write that has an earlier stamp
+  // and that the read does not see, so there must be no such write in `range`.
+  Result<size_t> choose_store_unit(const pb::Attributes& attributes, ByteRange range) const {
+    // A store into a part of a page must not count as a rewrite of the lost bytes in the rest.
+    if (attributes.is_incomplete() || attributes.may_be_incomplete()) return 1;
+    // is_only_writer() would miss a call that a recall has split, whose layout has no segment.
+    if (attributes.open_transaction_count() == 1) return get_page_size();
+    ASSIGN_OR_RETURN(const bool is_idle, request_.run_task(is_range_idle(handle_, range)));
+    return is_idle ? get_page_size() : 1;
+  }
+
   std::span<char> get_content(client::WritePiece page) const {
     return {content_.data() + (page.offset - pages_.offset), get_page_size()};
   }
