@@ -13,7 +13,7 @@ import pytest
 from applications.sharing import KIB, MIB, expect_errno, fail_over, get_usage
 from applications.test_quotas import append_until_refused
 from support.cluster import Cluster
-from support.processes import wait_until
+from support.processes import stop_process, wait_until
 from support.users import expect_command_error, needs_root
 
 
@@ -219,7 +219,7 @@ def test_lowering_a_limit_waits_for_the_writers(cluster: Cluster) -> None:
         writer.stdin.flush()
         wait_until(lambda: os.listdir(project) and (project / "file").stat().st_size,
                    "the writer has written")
-        mount.process.send_signal(signal.SIGSTOP)
+        stop_process(mount.process.pid)
         try:
             command = pool.submit(cluster.run_command, "quota", "set", "--directory", "/project",
                                   "--bytes", "1M")

@@ -5,7 +5,7 @@ import signal
 import subprocess
 
 from applications.system_calls import open_descriptor
-from support.processes import wait_until
+from support.processes import stop_process, wait_until
 from support.users import needs_root
 
 
@@ -17,7 +17,7 @@ def test_daemon_that_replaced_a_dead_mount_leaves_its_successor(cluster):
         mount.process.wait()
         daemon = cluster.start_process(mount.process.args, "replacement")
         wait_until(lambda: os.path.ismount(mount.path), "the dead mount is replaced")
-        daemon.send_signal(signal.SIGSTOP)
+        stop_process(daemon.pid)
         subprocess.run(["umount", "-c", "-l", mount.path], check=True, timeout=60)
         cluster.mount(name="shared")
     daemon.send_signal(signal.SIGCONT)

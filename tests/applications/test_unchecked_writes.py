@@ -54,6 +54,9 @@ def lose_write(machines, name, offset, data, *further_writes):
         for offset, data in zip(sys.argv[3::2], sys.argv[4::2]):
             os.pwrite(descriptor, data.encode(), int(offset))
         os.kill(int(sys.argv[2]), signal.SIGSTOP)
+        # Until one of the mount's threads has run to take the signal, the others can commit.
+        while open(f"/proc/{sys.argv[2]}/stat").read().split()[2] != "T":
+            os.sched_yield()
         os.close(descriptor)
     """
     mount_pid = machines.mounts[0].process.pid

@@ -218,7 +218,7 @@ def test_member_from_before_a_restore_rejoins_and_keeps_its_data(cluster, work_d
         wait_until_started(cluster, "etcd0", "etcd1")
         cluster.kill_nodes("etcd2")
     if arrival == "stalled_in_cold_start":
-        os.kill(cluster.get_pid("etcd2"), signal.SIGSTOP)
+        cluster.pause_node("etcd2")
         starts = [cluster.start_command("cluster", "start", "--dir", cluster.directory, node)
                   for node in ("etcd0", "etcd1")]
         wait_until(lambda: any(is_listening_for_clients(cluster, f"etcd{i}") for i in (0, 1)),

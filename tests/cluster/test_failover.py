@@ -12,7 +12,7 @@ from cluster.workloads import (MIB, Checkpoint, ExpectedFiles, assert_same_bytes
                                generate_bytes, run_benchmark, scale_count)
 from support import failures
 from support.client import ErrorCode, make_location
-from support.processes import pause_process, wait_until
+from support.processes import pause_process, stop_process, wait_until
 from support.protocol import ManualSession, Protocol
 
 
@@ -106,7 +106,7 @@ def test_client_that_misses_grace_is_refused(start_cluster, failover_count):
     slow_file.acquire_exclusive_layout()
     slow_file.write(0, generate_bytes(4 * MIB))
     ticket = slow_file.get_ticket()
-    slow_client.process.send_signal(signal.SIGSTOP)
+    stop_process(slow_client.process.pid)
     fail_over(cluster)
 
     data = generate_bytes(MIB)

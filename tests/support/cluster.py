@@ -16,7 +16,8 @@ from support.build import BINARY
 from support.client import Client
 from support.mount import Mount
 from support.network import Firewall, list_listening_ports
-from support.processes import WaitTimeoutError, is_process_running, kill_processes, wait_until
+from support.processes import (WaitTimeoutError, is_process_running, kill_processes, stop_process,
+                               wait_until)
 
 CRASH_PATTERN = re.compile(
     r"Sanitizer|runtime error:|check failed|terminate called|^panic: |\*\*\* SIG", re.IGNORECASE)
@@ -236,7 +237,7 @@ class Cluster:
         self._stopped_nodes.add(node)
 
     def pause_node(self, node):
-        os.kill(self.get_pid(node), signal.SIGSTOP)
+        stop_process(self.get_pid(node))
 
     def isolate_node(self, name):
         """Returns a context in which a node or client reaches no other one.

@@ -68,12 +68,18 @@ def list_child_processes(pid):
         ["pgrep", "--parent", str(pid)], capture_output=True).stdout.split()]
 
 
+def stop_process(pid):
+    os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: is_process_stopped(pid), f"process {pid} stops")
+
+
 @contextlib.contextmanager
 def pause_process(pid, waits_for_stop=True):
-    os.kill(pid, signal.SIGSTOP)
     try:
         if waits_for_stop:
-            wait_until(lambda: is_process_stopped(pid), f"process {pid} stops")
+            stop_process(pid)
+        else:
+            os.kill(pid, signal.SIGSTOP)
         yield
     finally:
         os.kill(pid, signal.SIGCONT)
