@@ -94,3 +94,31 @@ The last three failed in one run, and each was a defect of the product. A run of
 
 A run of 8460f49c took 840 s with warm caches. Under the sanitizers, `metadata restore` finished its work and then twice failed in its exit: once with a leak inside OpenSSL, and once with a
 null pointer, after which it hung, as it probably had before. One etcd member was down, so gRPC's threads were still connecting. The inferred cause is OpenSSL's exit handler, which frees what they use. The program now omits that handler.
+
+## An audit of the system tests
+
+A model read all system tests for assumptions about timing, while the whole suite ran repeatedly at a load average of 150 to 220.
+
+| Finding | Cause | Now |
+| --- | --- | --- |
+| The archive test got no new file, twice | It paused the archiver for 8 s. The restart of etcd had abandoned the upload of a snapshot, so the next waited 7 s, and no entry was trimmed in time. The archiver was right. | It waits for the trimming |
+| A `close` succeeded on a stopped mount | `SIGSTOP` takes effect only once a thread has run to take it, and another thread committed first. With the signal sent 1 to 50 ms into the `close`, 5 of 48 runs had the same symptoms, and each successful `close` had saved its bytes. | The tests wait for the stop |
+| A wait of 120 s took 119.6 to 119.9 s | It waited for the default eviction timeout | It allows 240 s |
+| A process id could name a thread of another test | The 32,768 ids were used up every 10 to 17 s, and 40% were in use. The teardown killed whatever had the id of a node that had exited by itself. No failure was traced to it. | A process is its id and its start time |
+| Calls that must block could return | Pausing seven servers in turn could outlast the 0.6 s after which a mount commits idle writes | All are signalled at once |
+| A crash exactly 1 s after a commit | A data server only starts to write the record then | The test waits for that write, for at most 3 s |
+| The metrics server closed a connection | Its request timeout of 0.5 s | A test connects again if that much time has passed |
+| Seven other sleeps and single looks at a state that converges | | Each waits for its condition |
+
+Three probes found the third and the fifth, and bounded the rest:
+
+| Probe | Result |
+| --- | --- |
+| Log each wait that takes over 35% of its timeout | Besides the eviction, none took over half |
+| Commit idle writes after 0.2 ms, in 362 application tests | 13 failed. Four are the fifth finding. The other nine have only 0.6 s between two writes of one process, some with another mount's commit in between, and are unchanged |
+| Delay the first 14 commands of a test by 0.8 s each, in 415 tests | One failed, which needs three writes during a drain. It is unchanged |
+
+The guess that stalls cause false verdicts was wrong. The sampled logs of 2,667 clusters had no verdict of missing heartbeats or of a stalled disk, and no late leader lease, in a test without a fault.
+At that load, a sleep ended at most 0.12 s late, an `fdatasync` took at most 0.39 s, and the start of a program 1.0 s, in 3,159 samples each.
+So the tests that remain exposed are those that start a program within a short interval.
+A switch that turns off the idle commits for tests was built and dropped, because few tests needed it.
