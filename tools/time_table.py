@@ -112,19 +112,24 @@ def describe_usage(name: str, machines: Sequence[Machine], start: float, end: fl
 
 
 def describe_requests(machines: Iterable[Machine], start: float, end: float) -> list[list[str]]:
+    """The second before `start` shows how much an earlier phase may have added to each count."""
     histograms: dict[str, dict[float, float]] = collections.defaultdict(
         lambda: collections.defaultdict(float))
+    earlier_counts: dict[str, float] = collections.defaultdict(float)
     for machine in machines:
         for counter in machine.changes:
             if match := BUCKET_PATTERN.fullmatch(counter):
-                histograms[match[2] or match[1]][float(match[3])] += (
-                    machine.get_rate(counter, start, end) * (end - start))
+                method, bound = match[2] or match[1], float(match[3])
+                histograms[method][bound] += machine.get_rate(counter, start, end) * (end - start)
+                if bound == math.inf:
+                    earlier_counts[method] += machine.get_rate(counter, start - 1, start)
     rows = []
     for method, counts in sorted(histograms.items(), key=lambda item: -item[1][math.inf]):
         if counts[math.inf] >= 100:
             bounds = (min(bound for bound in counts if counts[bound] >= counts[math.inf] * share)
                       for share in (0.5, 0.99))
             rows.append([f"{method}, in the server", f"{counts[math.inf]:,.0f}",
+                         f"{earlier_counts[method]:,.0f}",
                          *(f"up to {bound * 1000:g}" for bound in bounds)])
     return rows
 
@@ -184,10 +189,10 @@ def print_report(result: dict[str, Any], directory: Path, link_rate: float,
                     / result["clients"] for call in repeat["calls"]}
     print("The mean rank spent " + ", ".join(f"{seconds:.1f} s in {call}"
                                              for call, seconds in call_seconds.items()) + ".\n")
-    print_table(["Request", "Count", "Median, ms", "Slowest 1%, ms"],
-                [[f"{call} call", "", *(f"{seconds * 1000:,.2f}" for seconds in times.values())]
+    print_table(["Request", "Count", "In the second before", "Median, ms", "Slowest 1%, ms"],
+                [[f"{call} call", "", "", *(f"{seconds * 1000:,.2f}" for seconds in times.values())]
                  for call, times in repeat["calls"].items()]
-                + describe_requests([active_server, *servers], start - 1, start + stall))
+                + describe_requests([active_server, *servers], start, start + stall))
 
     print_table(["Last machines", "Finished, s", "Traffic, MiB", "CPU-s per GB", "Stolen",
                  "Mean use of link, cores, disk"],

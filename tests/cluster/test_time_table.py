@@ -30,7 +30,11 @@ def test_table_shows_a_server_that_is_limited_by_its_processor(tmp_path):
         write_record(tmp_path / f"data-{index}.jsonl", received_bytes=(MEGABYTE, 10))
     write_record(tmp_path / "data-9.jsonl", received_bytes=(MEGABYTE / 2, 20), cpu_s=(1, 20))
     write_record(tmp_path / "client-0.jsonl", sent_bytes=(5 * MEGABYTE, 20))
-    write_record(tmp_path / "metadata-0.jsonl")
+    # 500 per second, from two seconds before the start until two seconds after it.
+    bucket = 'leasefs_metadata_request_duration_seconds_bucket{method="LayoutCommit",le="+Inf"}'
+    (tmp_path / "metadata-0.jsonl").write_text("".join(
+        json.dumps({"time": 100 + time, "cores": 1, bucket: 500 * min(time + 2, 4)}) + "\n"
+        for time in range(-2, 23)))
     machine_times = {"opened_s": 1, "written_s": 5, "closed_s": 20}
     output, rows = run_time_table(tmp_path, {
         "size_bytes": 50 * MEGABYTE, "clients": 1, "verified": True,
@@ -39,6 +43,7 @@ def test_table_shows_a_server_that_is_limited_by_its_processor(tmp_path):
     assert "2.00 times the 10.0 s" in output
     assert rows["Data servers received"] == ["10.0", "10.0", "20.0", "10.0"]
     assert rows["Data servers"][:4] == ["45%", "10%", "0%", "45%"]
+    assert rows["LayoutCommit, in the server"][:2] == ["1,000", "500"]
     assert rows["data-9"][-1] == "50%, 100%, 0%"
 
 
