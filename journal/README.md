@@ -160,6 +160,7 @@ Some decisions have been [superseded](#superseded-decisions).
 
 | Entry | Chosen | Gain |
 | --- | --- | --- |
+| [checkpoint-requests](checkpoint-requests.md) | Predict a file's space from the previous file, and return none during a backlog | 1.2 requests for space for each mount and file, from 3.5; no time was measured |
 | [time-table](time-table.md) | Record every machine during the main job, at 2 TB | The links were full for 80% of the bytes, and slow servers doubled the stall |
 | [roofline](roofline.md) | The limit is fio, measured beside each run | The history of runs against `baseline` |
 | [checkpoint-cost](checkpoint-cost.md) | The stricter promises stay | A cost of 9% for segments and 16 to 50% for records where processors are the limit; 95% of congested links |

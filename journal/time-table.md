@@ -314,7 +314,7 @@ The mean rank spent 1.7 s in open, 7.5 s in write, 11.6 s in close.
 | Obstacle | Measurement | Left to try |
 | --- | --- | --- |
 | With one rank for each mount, small records fill the cores | The median data server used 85% of its core for strided records, of which its own process took a fifth. The grid's clients compute for 81% of the time. | Fewer WRITEs: their number ranges from 1.2 to 2.2 million for one workload |
-| Opens depend on the metadata machine | 2 to 15 s, with 42,000 to 54,000 packets per second there. A checkpoint sends 31,000 to 51,000 LayoutCommit requests for 16,000 pairs of a mount and a file. | One request for all files of a mount; find why commits repeat |
+| Opens depend on the metadata machine | 2 to 15 s, with 42,000 to 54,000 packets per second there. A checkpoint sends 31,000 to 51,000 LayoutCommit requests for 16,000 pairs of a mount and a file. | One request for all files of a mount. The count of commits probably [includes the previous checkpoint's](checkpoint-requests.md) |
 | Slow servers still cost 3 s at the end | Two to eight verdicts in a strided checkpoint now add 2 to 10% to the traffic, where they added 25 to 39% | Redirect new writes without a copy |
 | Slow client machines | With 8+2, one machine with 53% stolen finished 14 s after 90% of the others | Less CPU time per byte; their work cannot move |
 | Readers | A p99 of 0.5 to 1.4 s | Measure them on a machine of their own, and with trusted clocks |

@@ -16,6 +16,9 @@ class SpaceGrantTable {
   void remove_grant(LayoutId layout_id) { grants_.erase(layout_id); }
   // The term of the last CONNECT.
   [[nodiscard]] uint64_t get_term() const { return term_; }
+  // Counts the requests of write calls that got much less than they desired.
+  void record_shortage() { ++shortage_count_; }
+  [[nodiscard]] uint64_t get_shortage_count() const { return shortage_count_; }
 
   void add_reclaims(uint64_t term, pb::Connect::Request& request);
   // Sets max_stored_bytes if `request` closes a layout whose writes are all durable.
@@ -25,6 +28,7 @@ class SpaceGrantTable {
  private:
   absl::btree_map<LayoutId, SpaceGrant*> grants_;
   uint64_t term_ = 0;
+  uint64_t shortage_count_ = 0;
 };
 
 }  // namespace leasefs::client

@@ -40,10 +40,7 @@ void PatternDetector::record_range(ByteRange range) {
 
 bool PatternDetector::use_cached_prediction(ByteRange range) {
   std::optional<PatternCache::Entry> entry = cache_.take_entry(range.offset);
-  if (!entry) return false;
-  // Files of another shape often start at the same offset, after a header of the same size.
-  const uint64_t length = range.end - range.offset;
-  if (length != entry->range_length && length != entry->patterns.front().row_length) return false;
+  if (!entry || !entry->matches_length(range)) return false;
   prediction_ = std::move(entry->patterns);
   expected_length_ = entry->length;
   for (WritePattern& pattern : prediction_) pattern.window.offset = pattern.origin;

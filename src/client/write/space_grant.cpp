@@ -21,6 +21,7 @@ constexpr uint64_t kMinPredictedBytes = 64 * kKiB;
 // A sequential writer is expected to write this multiple of its bytes so far.
 constexpr uint64_t kSequentialGrowthFactor = 8;
 constexpr uint64_t kMinSequentialBytes = 8 * kMiB;
+constexpr size_t kMaxCachedRowCount = 4096;  // For each pattern of one prediction.
 constexpr Duration kMaxRetryDelay = 100ms;
 // A smaller backlog delays no request, and a smaller grant is not returned without a recall.
 constexpr uint64_t kMinManagedBytes = 256 * kKiB;
@@ -63,6 +64,34 @@ void add_range(Striping striping, uint64_t offset, uint64_t length, StripeBytes&
     offset += part_length;
     length -= part_length;
   }
+}
+
+// Each call may find its stripe's batch sealed, and need another.
+void add_separate_calls(const StripeBytes& parts, StripeBytes& requirement) {
+  for (const auto& [stripe, byte_count] : parts) {
+    requirement.emplace_back(stripe, byte_count + kBytesPerBatch);
+  }
+}
+
+// Adds up to `max_bytes` of the rows that an earlier handle may have written from `offset` on.
+void add_cached_rows(Striping striping, const PatternCache::Entry& entry, uint64_t offset,
+                     uint64_t max_bytes, StripeBytes& requirement) {
+  const uint64_t max_length = 2 * std::min(entry.length, kMaxFileSize / 2);
+  StripeBytes parts;
+  for (WritePattern pattern : entry.patterns) {
+    pattern.window = {std::max(offset, pattern.origin),
+                      std::min(pattern.origin + max_length, kMaxFileSize)};
+    uint64_t remaining_bytes = max_bytes / entry.patterns.size();
+    for (size_t row_count = 0; row_count < kMaxCachedRowCount && remaining_bytes > 0; ++row_count) {
+      const ByteRange row = pattern.find_next_range(0);
+      if (row.is_empty()) break;
+      const uint64_t length = std::min(row.end - row.offset, remaining_bytes);
+      add_range(striping, row.offset, length, parts);
+      remaining_bytes -= length;
+      pattern.window.offset = row.end;
+    }
+  }
+  add_separate_calls(parts, requirement);
 }
 
 void merge_stripes(StripeBytes& requirement) {
@@ -127,9 +156,8 @@ void SpaceForecast::add_later_calls(Striping striping, uint64_t max_bytes,
                                     StripeBytes& requirement) const {
   const ByteRange range = last_call_;
   if (range.is_empty()) return;
-  const bool is_first_call = sequential_range_.is_empty();
   if (range.offset == sequential_range_.end ||
-      (is_first_call && range.end - range.offset >= kBatchSize / 2)) {
+      (!has_earlier_calls() && range.end - range.offset >= kBatchSize / 2)) {
     const uint64_t run_length = sequential_range_.end - sequential_range_.offset;
     add_range(
         striping, range.end,
@@ -142,10 +170,7 @@ void SpaceForecast::add_later_calls(Striping striping, uint64_t max_bytes,
   for (const ByteRange call : history_.predict_calls(range, max_bytes)) {
     add_range(striping, call.offset, call.end - call.offset, parts);
   }
-  // Each call may find its stripe's batch sealed, and need another.
-  for (const auto& [stripe, byte_count] : parts) {
-    requirement.emplace_back(stripe, byte_count + kBytesPerBatch);
-  }
+  add_separate_calls(parts, requirement);
 }
 
 void SpaceGrant::Charge::add_bytes(uint64_t byte_count) {
@@ -197,12 +222,19 @@ uint64_t SpaceGrant::sum_stripe_bytes(uint64_t StripeSpace::* field) const {
 }
 
 Task<> SpaceGrant::return_idle_space() {
+  // Until one of the client's layouts finds space scarce, a layout whose batches are becoming
+  // durable is not idle. It would otherwise send a request whenever its backlog has halved.
+  const SpaceGrantTable& grants = layout_.get_lease()->get_space_grants();
+  const uint64_t shortage_count = grants.get_shortage_count();
   while (layout_.get_status() && sum_stripe_bytes(&StripeSpace::extra_bytes) >= kMinManagedBytes) {
     const std::pair usage(sequence_, sum_stripe_bytes(&StripeSpace::used_bytes));
+    const uint64_t previous_held_bytes = sum_stripe_bytes(&StripeSpace::held_bytes);
     co_await sleep_for(layout_.get_runtime(), kIdleInterval);
+    const uint64_t held_bytes = sum_stripe_bytes(&StripeSpace::held_bytes);
+    const bool is_scarce = is_space_scarce_ || grants.get_shortage_count() != shortage_count;
     if (usage == std::pair(sequence_, sum_stripe_bytes(&StripeSpace::used_bytes)) &&
-        sum_stripe_bytes(&StripeSpace::held_bytes) <=
-            sum_stripe_bytes(&StripeSpace::extra_bytes) / 2 &&
+        (is_scarce || held_bytes == previous_held_bytes) &&
+        held_bytes <= sum_stripe_bytes(&StripeSpace::extra_bytes) / 2 &&
         request_mutex_.can_acquire(1)) {
       co_await return_unused_space();
     }
@@ -276,11 +308,19 @@ StripeBytes SpaceGrant::predict_requirement(const SpaceForecast& own_forecast,
   std::vector<uint64_t> byte_counts(striping.stripe_count);
   for (const SpaceForecast* forecast : streams.list_forecasts()) {
     StripeBytes parts;
-    forecast->add_later_calls(striping, max_predicted_bytes_, parts);
-    // That call may be waiting for space too.
-    if (const ByteRange call = forecast->get_last_call(); forecast != &own_forecast) {
-      add_range(striping, call.offset, call.end - call.offset, parts);
+    const ByteRange call = forecast->get_last_call();
+    // One call shows no stride, but a rank writes its shared files alike.
+    const PatternCache::Entry* entry =
+        forecast->has_earlier_calls() || layout_.is_only_writer()
+            ? nullptr
+            : layout_.get_lease()->get_pattern_cache().find_entry(call);
+    if (entry != nullptr) {
+      add_cached_rows(striping, *entry, call.end, max_predicted_bytes_, parts);
+    } else {
+      forecast->add_later_calls(striping, max_predicted_bytes_, parts);
     }
+    // That call may be waiting for space too.
+    if (forecast != &own_forecast) add_range(striping, call.offset, call.end - call.offset, parts);
     for (const auto& [stripe, byte_count] : parts) byte_counts[stripe] += byte_count;
   }
   StripeBytes requirement;
@@ -306,6 +346,7 @@ Task<Status> SpaceGrant::request_space(SpaceRequirement requirement, const Space
     CO_ASSIGN_OR_RETURN(const auto reply, co_await send_request(request));
     is_space_scarce_ = true;
     if (reply.has_grant()) adapt_prediction(request, reply.grant().amount());
+    if (is_space_scarce_) layout_.get_lease()->get_space_grants().record_shortage();
     if (reply.has_grant() || !is_limited_) continue;
     if (!layout_.may_keep_waiting(backoff, "space", reply.delay_reason())) {
       co_return make_error(ErrorCode::kNoSpace, "no space became available for file {}: {}",

@@ -39,6 +39,7 @@ class SpaceForecast {
   // stripes.
   void add_later_calls(Striping striping, uint64_t max_bytes, StripeBytes& requirement) const;
   [[nodiscard]] ByteRange get_last_call() const { return last_call_; }
+  [[nodiscard]] bool has_earlier_calls() const { return !sequential_range_.is_empty(); }
 
  private:
   ByteRange last_call_;
