@@ -111,6 +111,11 @@ FenceChecker::FenceChecker(Node& node, rpc::Network& network, FrameMonitor& moni
   });
 }
 
+void FenceChecker::record_clock_stop(Duration duration) {
+  clock_restart_time_ = std::max(clock_restart_time_, simulator_.get_time()) + duration;
+  for (IssuedTicket* ticket : unexpired_tickets_) ticket->expiry_time += duration;
+}
+
 void FenceChecker::record_layout(const pb::Layout& layout) {
   LayoutState& state = layouts_[layout.layout_id()];
   const std::pair version{layout.term(), layout.seqid()};
@@ -122,13 +127,13 @@ void FenceChecker::record_layout(const pb::Layout& layout) {
 
   const pb::Ticket fields = verify_ticket(layout.ticket(), options_.ticket_key).value();
   IssuedTicket& ticket = tickets_[layout.ticket()];
-  ticket = {layout.ticket(), fields, SegmentSet::decode_segments(fields.segments()),
-            simulator_.get_time()};
+  const SimulatedTime now = simulator_.get_time();
+  ticket = {layout.ticket(), fields, SegmentSet::decode_segments(fields.segments()), now,
+            std::max(now, clock_restart_time_) + options_.lease + get_max_drift(options_.lease)};
   ticket.downgraded = state.pending_downgrades;
   revoke_conflicting_tickets(ticket);
   unexpired_tickets_.push_back(&ticket);
-  simulator_.schedule_event(options_.lease + get_max_drift(options_.lease),
-                            [this, &ticket] { expire_ticket(ticket); });
+  schedule_expiry(ticket);
 }
 
 void FenceChecker::record_downgrade(LayoutId layout_id, ByteRange range) {
@@ -198,8 +203,14 @@ void FenceChecker::revoke_ticket(IssuedTicket& ticket, ByteRange range, pb::Iomo
   }
 }
 
+void FenceChecker::schedule_expiry(IssuedTicket& ticket) {
+  simulator_.schedule_event(ticket.expiry_time - simulator_.get_time(),
+                            [this, &ticket] { expire_ticket(ticket); });
+}
+
 void FenceChecker::expire_ticket(IssuedTicket& ticket) {
-  unexpired_tickets_.pop_front();
+  if (simulator_.get_time() < ticket.expiry_time) return schedule_expiry(ticket);
+  unexpired_tickets_.erase(std::ranges::find(unexpired_tickets_, &ticket));
   if (simulator_.get_random().draw_boolean(kExpiredReplayProbability)) {
     revoke_ticket(ticket, kWholeFile, pb::IOMODE_READ, "expiry");
   } else {

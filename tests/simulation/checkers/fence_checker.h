@@ -36,6 +36,9 @@ class FenceChecker {
   FenceChecker(Node& node, rpc::Network& network, FrameMonitor& monitor, Report& report,
                Options options);
 
+  // The active metadata server's clock, which measures leases, stops for `duration` from now.
+  void record_clock_stop(Duration duration);
+
  private:
   // From `time` on, I/O on `range` that needs `iomode` or more must be refused.
   struct Revocation {
@@ -49,6 +52,7 @@ class FenceChecker {
     pb::Ticket fields;
     SegmentSet segments;
     SimulatedTime issue_time;
+    SimulatedTime expiry_time;
     std::vector<Revocation> revocations;
     // The ranges that its holder has lowered from IOMODE_EXCLUSIVE to IOMODE_WRITE.
     SegmentSet downgraded;
@@ -67,6 +71,7 @@ class FenceChecker {
   void revoke_conflicting_tickets(const IssuedTicket& granted);
   void record_recall(const ObservedCall& call, const pb::Recall::Request& request);
   void revoke_ticket(IssuedTicket& ticket, ByteRange range, pb::Iomode iomode, const char* cause);
+  void schedule_expiry(IssuedTicket& ticket);
   void expire_ticket(IssuedTicket& ticket);
   void replay_ticket(const IssuedTicket& ticket, uint64_t offset, pb::Iomode iomode);
   rpc::Channel& get_channel(const std::string& address);
@@ -79,6 +84,7 @@ class FenceChecker {
   rpc::Network& network_;
   Report& report_;
   Options options_;
+  SimulatedTime clock_restart_time_{};  // The end of the last record_clock_stop().
   std::map<std::string, IssuedTicket> tickets_;
   std::deque<IssuedTicket*> unexpired_tickets_;  // In issue order.
   std::map<LayoutId, LayoutState> layouts_;

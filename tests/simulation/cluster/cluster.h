@@ -164,6 +164,7 @@ class Cluster {
   FrameMonitor& get_monitor() { return monitor_; }
   Report& get_report() { return report_; }
   ReplicaChecker& get_replica_checker() { return replica_checker_; }
+  FenceChecker& get_fence_checker() { return fence_checker_; }
   Node& get_operator_node() { return operator_node_; }
   auto& get_metadata_machines() { return metadata_machines_; }
   auto& get_data_machines() { return data_machines_; }

@@ -11,6 +11,9 @@ class ClockScenario : public Scenario {
  protected:
   void stop_clock(const Machine& machine, Duration duration = 300ms) {
     machine.get_node().stop_clock(duration);
+    if (&machine == cluster.find_active_server()) {
+      cluster.get_fence_checker().record_clock_stop(duration);
+    }
     simulator.run_for(duration);
   }
   Status write_and_sync(Client& client, std::string text) {
@@ -34,7 +37,9 @@ TEST_F(ClockScenario, WriteWithAStampFromALaggingClockFailsItsCommit) {
   ASSERT_THAT(write_and_sync(other, "first"), is_ok());
   const Status status = write_and_sync(lagging, "later");
   ASSERT_THAT(status, fails_with(ErrorCode::kIo));
-  EXPECT_THAT(status.error().message, HasSubstr("clock moved by +0.29"));
+  // The stop of 300 ms is measured on drifting clocks, so the error has either sign.
+  EXPECT_THAT(status.error().message,
+              testing::ContainsRegex(R"(clock moved by \+0\.(29[5-9]|30[0-4]))"));
   EXPECT_EQ(read_file(), "first");
 
   ASSERT_THAT(run_task(open_file(lagging)), is_ok());

@@ -195,6 +195,8 @@ TEST_F(LateRequestScenario, RequestOfAForgottenClientIsNotExecutedTwice) {
   ASSERT_THAT(get_size("/run/state"), fails_with(ErrorCode::kNotFound));
   save_file("/run/state", "saved");
   simulator.run_for(11min);
+  // The held reply is never delivered, so its connection must not survive the partition.
+  cluster.get_network().break_connections(remover.machine.get_node(), /*probability=*/1);
   set_blocked_from_metadata_servers(remover.machine, false);
   EXPECT_THAT(run_task(std::move(removal)), fails_with(ErrorCode::kTimeout));
   EXPECT_EQ(get_size("/run/state"), 5);

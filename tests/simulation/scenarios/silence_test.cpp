@@ -250,7 +250,9 @@ TEST_F(SilenceScenario, RepeatedAttemptsCountAsAWaitForTheLock) {
   const Client& holder = add_silent_lock_holder(pb::LOCK_TYPE_EXCLUSIVE);
   const auto file = open_path(connect_client(), "/lock", false);
   int attempt_count = 1;
-  for (; !run_task(set_flock(*file, pb::LOCK_TYPE_SHARED)); ++attempt_count) simulator.run_for(1s);
+  for (; !run_task(set_flock(*file, pb::LOCK_TYPE_SHARED)); ++attempt_count) {
+    simulator.run_for(1s + get_max_drift(1s));  // At least 1 s on the metadata server's clock.
+  }
   EXPECT_THAT(attempt_count, testing::AllOf(testing::Ge(11), testing::Le(12)));
   resume_client(holder);
   EXPECT_THAT(holder.machine.get_session()->list_lost_locks(), testing::SizeIs(1));
