@@ -5,7 +5,7 @@ import dataclasses
 
 @dataclasses.dataclass
 class Edit:
-    """Replaces the first occurrence of `old_text` in `path`."""
+    """Replaces the only occurrence of `old_text` in `path`."""
 
     path: str
     old_text: str
@@ -16,6 +16,7 @@ class Edit:
 class Mutation:
     edits: list[Edit]
     model_mutation: str | None = None  # The same change in a model of spec/.
+    simulator_flags: tuple[str, ...] = ()  # Those that leasefs_simulate needs to reach the rule.
 
 
 MUTATIONS = {
@@ -37,7 +38,11 @@ MUTATIONS = {
     # The commit of an expired client or a revoked layout is acknowledged.
     "commit_lease_check": Mutation(
         [
-            Edit("src/metadata/sessions.cpp", "RETURN_IF_ERROR(check_caller(caller));", ""),
+            Edit(
+                "src/metadata/sessions.cpp",
+                "RETURN_IF_ERROR(check_caller(caller));\n  return caller.request_id",
+                "return caller.request_id",
+            ),
             Edit(
                 "src/metadata/layout/commit_service.cpp",
                 "CO_RETURN_IF_ERROR(sessions_.check_caller(caller));",
@@ -89,7 +94,7 @@ MUTATIONS = {
     ),
     # A write returns before every later stamp is known to outrank it.
     "write_ordering_wait": Mutation(
-        [Edit("src/client/write/writer.cpp", "!options_.relaxed_ordering &&", "false &&")]
+        [Edit("src/client/write/writer.cpp", "if (!options_.relaxed_ordering &&", "if (false &&")]
     ),
     # A write outside a stamp lease does not wait for the margin.
     "stamp_margin_wait": Mutation(
@@ -201,7 +206,7 @@ MUTATIONS = {
     ),
     # The status calls a server up until its heartbeats have been missing for failure_timeout.
     "status_probe": Mutation(
-        [Edit("src/metadata/status_service.cpp", "= co_await probes_.find_silent_servers()", "")]
+        [Edit("src/metadata/status_service.cpp", "co_await probes_.find_silent_servers()", "{}")]
     ),
     # A commit does not wait for the readers that rely on their view.
     "view_lease_revocation": Mutation(
@@ -212,9 +217,31 @@ MUTATIONS = {
         [Edit("src/metadata/namespace/directory_leases.cpp",
               "(leased_id == 0)", "(true)")]
     ),
+    # A revocation of a directory lease sends its callbacks, but does not wait for their replies.
+    "directory_callback_wait": Mutation(
+        [
+            Edit(
+                "src/metadata/namespace/directory_leases.cpp",
+                "std::ignore = co_await wait_for_all(term_.runtime, std::move(deliveries));",
+                """scope_.spawn([](Runtime& runtime, std::vector<Task<Status>> tasks) -> Task<> {
+                  std::ignore = co_await wait_for_all(runtime, std::move(tasks));
+                }(term_.runtime, std::move(deliveries)));""",
+            )
+        ]
+    ),
+    # A client with deferred opens gets no callback once its cache lease has expired.
+    "deferred_open_callback": Mutation(
+        [Edit("src/metadata/namespace/cache_leases.cpp", "may_have_opens ?", "false ?")]
+    ),
+    # A client with too many unacknowledged revocations keeps its leases and misses the next ones.
+    "revocation_overflow": Mutation(
+        [Edit("src/metadata/namespace/cache_leases.cpp",
+              "return start_generation(*holder);", "return;")]
+    ),
     # A removed file is not retained for the deferred opens of an unreachable client.
     "deferred_open_retention": Mutation(
-        [Edit("src/metadata/namespace/cache_leases.cpp", "holder->defers_opens &&", "false &&")]
+        [Edit("src/metadata/namespace/cache_leases.cpp",
+              "if (holder->defers_opens &&", "if (false &&")]
     ),
     # A holder without a valid cache lease never learns of a revocation.
     "deferred_cache_revocation": Mutation(
@@ -246,5 +273,46 @@ MUTATIONS = {
     # A replica answers a read before it has reached the required version.
     "read_version_check": Mutation(
         [Edit("src/data/service/client_service.cpp", "< request.min_version()", "< 0")]
+    ),
+    # A client with an untrusted clock uses its cached names without a probe.
+    "name_cache_probe": Mutation(
+        [Edit("src/client/session/name_leases.cpp",
+              "co_await lease->confirm_validity(is_valid)", "is_valid()")]
+    ),
+    # A client caches a reply that a revocation has overtaken.
+    "overtaken_name_reply": Mutation(
+        [Edit("src/client/session/name_leases.cpp", "return is_current;", "return true;")]
+    ),
+    # Prefetched bytes answer a read after a revocation of the view.
+    "prefetch_revocation": Mutation(
+        [Edit("src/client/read/read_stream.cpp",
+              "view_->get_revocation_count() != revocation_count_", "false")]
+    ),
+    # Prefetched bytes answer a read after the expiry of the view lease.
+    "prefetch_expiry": Mutation(
+        [Edit("src/client/read/read_stream.cpp",
+              "authorization_end_ = end_time;", "authorization_end_ = LocalTime::max();")]
+    ),
+    # A stripe is committed although too few of its replicas are in sync and up.
+    "commit_quorum": Mutation(
+        [Edit("src/metadata/placement/commit_rule.cpp",
+              "has_commit_quorum(servers, file, stripe)", "true")]
+    ),
+    # A read joins the replies of shards that have different versions of the bytes.
+    "shard_map_check": Mutation(
+        [Edit("src/client/read/shard_read.cpp", "if (!have_equal_maps(replies) ||", "if (")],
+        simulator_flags=("--erasure-coding",),
+    ),
+    # A migration finishes although its source has changed since the last pass.
+    "migration_change_check": Mutation(
+        [Edit("src/metadata/migration/migration_service.cpp",
+              "source->change_count != request.change_count()", "false")],
+        simulator_flags=("--migrations",),
+    ),
+    # A migration finishes although its copy lacks a replica.
+    "migration_redundancy": Mutation(
+        [Edit("src/metadata/migration/migration_service.cpp",
+              "std::ranges::any_of(list_used_stripes(target), is_degraded)", "false")],
+        simulator_flags=("--migrations",),
     ),
 }

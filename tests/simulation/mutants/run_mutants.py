@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Disables one protocol rule at a time in a copy of the sources, and reports what detects it.
 
-Exits with status 1 if a mutation goes undetected or the unmodified copy fails.
+Exits with status 1 if a mutation is outdated or goes undetected, or the unmodified copy fails.
 """
 
 import argparse
@@ -18,6 +18,8 @@ import tempfile
 from mutations import MUTATIONS
 
 REPOSITORY = pathlib.Path(__file__).resolve().parents[3]
+# A mutation may leave a variable unused. A compiler flag for all files would defeat ccache.
+DISABLE_WARNINGS = '#pragma clang diagnostic ignored "-Weverything"\n'
 
 
 def run_command(command, directory, check=False):
@@ -35,23 +37,32 @@ def copy_sources(directory):
         shutil.copy(REPOSITORY / name, directory / name)
 
 
+def find_outdated_edits(names):
+    """Returns a message for each edit whose `old_text` does not occur exactly once."""
+    return [
+        f"{name}: {edit.path} contains {edit.old_text!r} {count} times, expected once"
+        for name in names
+        for edit in MUTATIONS[name].edits
+        if (count := (REPOSITORY / edit.path).read_text().count(edit.old_text)) != 1
+    ]
+
+
 @contextlib.contextmanager
 def apply_edits(directory, edits):
     originals = {directory / edit.path: (directory / edit.path).read_text() for edit in edits}
     for edit in edits:
         text = (directory / edit.path).read_text()
-        if edit.old_text not in text:
-            raise RuntimeError(f"{edit.path} does not contain {edit.old_text!r}")
-        (directory / edit.path).write_text(text.replace(edit.old_text, edit.new_text, 1))
+        text = DISABLE_WARNINGS + text.replace(edit.old_text, edit.new_text)
+        (directory / edit.path).write_text(text)
     yield
     for path, text in originals.items():
         path.write_text(text)
 
 
-def run_simulator(directory, arguments):
+def run_simulator(directory, arguments, flags):
     """Returns a description of the failures, or None if every seed passes."""
     options = [f"--{name}={getattr(arguments, name)}" for name in ("count", "jobs")]
-    result = run_command(["build/release/bin/leasefs_simulate", *options], directory)
+    result = run_command(["build/release/bin/leasefs_simulate", *options, *flags], directory)
     if result.returncode == 0:
         return None
     rule_by_seed = dict(reversed(re.findall(r"^seed (\d+): ([^:\d]+\d*)", result.stdout, re.M)))
@@ -77,10 +88,10 @@ def run_model(directory, model_mutation):
     return f"MUTATE_{model_mutation}" if result.returncode == 0 else None
 
 
-def build_and_test(directory, arguments):
+def build_and_test(directory, arguments, simulator_flags=()):
     command = ["ninja", "-C", "build/release", f"-j{arguments.jobs}"]
     run_command([*command, "leasefs_simulate", "scenario_test"], directory, check=True)
-    return [run_simulator(directory, arguments), run_scenarios(directory)]
+    return [run_simulator(directory, arguments, simulator_flags), run_scenarios(directory)]
 
 
 def main():
@@ -91,21 +102,25 @@ def main():
     arguments = parser.parse_args()
     if unknown_names := set(arguments.names) - set(MUTATIONS):
         parser.error(f"unknown mutations: {sorted(unknown_names)}")
+    mutation_names = arguments.names or list(MUTATIONS)
+    if messages := find_outdated_edits(mutation_names):
+        print("\n".join(messages))
+        return 1
 
     with tempfile.TemporaryDirectory() as name:
         directory = pathlib.Path(name)
         copy_sources(directory)
-        # A mutation may leave a variable unused.
-        run_command(["cmake", "--preset", "release", "-DCMAKE_CXX_FLAGS=-w"], directory, check=True)
+        os.environ.update(CCACHE_BASEDIR=name, CCACHE_NOHASHDIR="true")
+        run_command(["cmake", "--preset", "release"], directory, check=True)
         if any(failures := build_and_test(directory, arguments)):
             print(f"the unmodified sources fail: {failures}")
             return 1
         print("| Mutation | Simulator | Scenarios | Spin |\n| --- | --- | --- | --- |")
         undetected_count = 0
-        for mutation_name in arguments.names or MUTATIONS:
+        for mutation_name in mutation_names:
             mutation = MUTATIONS[mutation_name]
             with apply_edits(directory, mutation.edits):
-                failures = build_and_test(directory, arguments)
+                failures = build_and_test(directory, arguments, mutation.simulator_flags)
             undetected_count += not any(failures)
             cells = [mutation_name, *failures, run_model(directory, mutation.model_mutation)]
             print(f"| {' | '.join(cell or 'none' for cell in cells)} |", flush=True)

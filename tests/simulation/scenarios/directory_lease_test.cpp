@@ -158,6 +158,24 @@ TEST_F(DirectoryLeaseScenario, UnreachableHolderSeesEachChange) {
   }
 }
 
+// Random faults rarely block a callback while its holder continues to use the cache.
+TEST_F(DirectoryLeaseScenario, HolderWithoutCallbacksSeesRandomChanges) {
+  ClientMachine& changer = connect_client().machine;
+  ClientMachine& holder = reader->machine;
+  Random random(1);
+  bool is_stopping = false;
+  TreeWorkload trees(random, cluster.get_report(), is_stopping,
+                     [](const Node&, const Status& status) { EXPECT_THAT(status, is_ok()); });
+  hold_frames<pb::RevokeCache>(*reader, rpc::FrameKind::kRequest);
+  TaskScope scope;
+  scope.spawn(trees.run_changes(changer.get_node(), *changer.get_session()));
+  scope.spawn(trees.run_lookups(holder.get_node(), *holder.get_session()));
+  simulator.run_for(120s);
+  is_stopping = true;
+  EXPECT_TRUE(simulator.run_until([&] { return scope.get_task_count() == 0; }, 60s));
+  release_frames();
+}
+
 TEST_F(DirectoryLeaseScenario, HolderSeesEachChangeFromDuringItsClockStop) {
   for (const auto& change : list_changes()) {
     lease_file();

@@ -8,16 +8,16 @@ constexpr size_t kFencedServerCount = 40;
 constexpr size_t kFencedWriterCount = 32;
 constexpr uint64_t kFencedFileSize = 160 * kMiB;
 
-class StripeFenceTest : public CheckpointFixture {
+class StripeFenceScenario : public CheckpointFixture {
  protected:
-  StripeFenceTest()
+  StripeFenceScenario()
       : CheckpointFixture({.server_count = kFencedServerCount,
                            .writer_count = kFencedWriterCount,
                            .disk_bytes_per_second = kGiB,
                            .file_size = kFencedFileSize}) {}
 };
 
-TEST_F(StripeFenceTest, OnlyWritesToMovedStripesAreRepeated) {
+TEST_F(StripeFenceScenario, OnlyWritesToMovedStripesAreRepeated) {
   SimulatedNetwork& network = cluster.get_network();
   network.set_options({.queues_only_payloads = true});
   for (const auto& server : cluster.get_data_machines()) {
