@@ -309,6 +309,12 @@ The mean rank spent 1.7 s in open, 7.5 s in write, 11.6 s in close.
 | data-122 | 22.4 | 674 | 21.0 | 23% | 63%, 90%, 13% |
 | data-153 | 23.2 | 693 | 21.5 | 21% | 62%, 88%, 13% |
 
+## The question for release 0.3
+
+The last comparison with 071fcf7 was decided by the machine on which the metadata server ran, no fault has run on separate machines since the fences per stripe, and 2 TB has not
+run since the send window. With the metadata server on one fixed machine: is the strided checkpoint of 4,000 mounts faster than that of 071fcf7, and are its readers slower?
+What do a dead or hung data server, a dead rack and a dead metadata server add? And how long do 2 TB take? Only 200 separate links and uneven machines can show these.
+
 ## What stands in the way
 
 | Obstacle | Measurement | Left to try |
