@@ -295,8 +295,8 @@ MUTATIONS = {
     ),
     # A stripe is committed although too few of its replicas are in sync and up.
     "commit_quorum": Mutation(
-        [Edit("src/metadata/placement/commit_rule.cpp",
-              "has_commit_quorum(servers, file, stripe)", "true")]
+        [Edit("src/metadata/layout/commit_service.cpp",
+              "if (outcome.stripe_without_quorum)", "if (false)")]
     ),
     # A read joins the replies of shards that have different versions of the bytes.
     "shard_map_check": Mutation(

@@ -1,4 +1,5 @@
 // Migrations beside readers, writers and losses, and their interruption at each fault point.
+#include "protocol/migration.pb.h"
 #include "protocol/placement.h"
 #include "simulation/cluster/recovery_checks.h"
 #include "simulation/scenarios/scenario.h"
@@ -156,6 +157,30 @@ TEST_F(MigrationScenario, TruncateDuringTheCopyLeavesNoOldBytes) {
   ASSERT_THAT(run_task(std::move(migrated)), is_ok());
   EXPECT_TRUE(is_migrated());
   EXPECT_EQ(read_file(), content_.substr(0, 5) + std::string(995, '\0'));
+}
+
+TEST_F(MigrationScenario, SourceStaysUntilTheCopyHasAllItsReplicas) {
+  commit_writes({{0, content_}});
+  Client& migrator = connect_client();
+  bool is_copied = false;
+  simulator.set_fault_point_observer([&](Node&, std::string_view name) {
+    if (name != "migration_pass_finished" || std::exchange(is_copied, true)) return;
+    hold_frames<pb::ContinueMigration>(migrator, rpc::FrameKind::kRequest);
+  });
+  Future<Status> migrated = start_task(migrate_file(migrator), 2s);
+  simulator.set_fault_point_observer({});
+  ASSERT_TRUE(is_copied);
+  // The other two servers cannot hold three mirrors.
+  const auto stopped_servers = std::span(cluster.get_data_machines()).subspan(2);
+  for (const auto& server : stopped_servers) server->crash_process();
+  simulator.run_for(3s);
+  release_frames();
+  simulator.run_for(3s);
+  EXPECT_FALSE(is_migrated());
+  for (const auto& server : stopped_servers) server->start_process();
+  ASSERT_THAT(run_task(std::move(migrated)), is_ok());
+  EXPECT_TRUE(is_migrated());
+  EXPECT_EQ(read_file(), content_);
 }
 
 TEST_F(MigrationScenario, LostBytesStayLostAndLaterOnesReadable) {
