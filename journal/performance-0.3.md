@@ -1,0 +1,92 @@
+# The measurements of release 0.3
+
+A model ran these on idle virtual machines with 32 AMD EPYC cores, with all servers on tmpfs. Versions alternated within each of three rounds, each on a new cluster.
+[Performance](../docs/performance.md) and [Measurements](../docs/reference/measurements.md) have the methods and the current figures. This entry has the gaps, the other runs, and the figures that they replaced.
+
+## Gaps
+
+| Gap | Cause | Outcome |
+| --- | --- | --- |
+| Without a trusted clock, `ls -l` takes twice as long as with 0.2.0 | `getxattr` of the ACL now returns `ENODATA`, where `EOPNOTSUPP` had made `ls` stop asking. `strace` counts 22 calls for 20 files, and 1 with 0.2.0. Each system call has its own clock probe. | Open. One probe for two system calls would let a paused machine answer from an expired lease. |
+| Without a trusted clock, directory leases do not speed up `import xarray` | The probe takes the round trip that the lease saves | Open; the changelog now states the condition |
+| Any `qos` limit halves the rate of a grid on a mount | Limited programs use no staging buffers | Stated in the reference |
+| Library clients reach 73 to 80% of a `qos` limit in a job of 3 s | Not established; mounts reach 100% | Open |
+| A checkpoint of 512 MiB behind 2 ms is 6 to 29% slower than with 0.2.0 | Not established; it lasts under a second | Open |
+| `status --check` exited with 1 straight after `cluster up`, in two of three starts | It reported an impaired etcd member once, and no ready standby once | Open. `cluster up` cannot simply wait for a clean check, because it also starts clusters with lasting warnings. |
+
+A wrong guess: the first version was expected to lose behind limited links too. With 8 mounts it also fills them, and only its grid depends on free processors.
+
+## Caches behind 0.2 ms
+
+Commit 12d519dd. The delaying process adds about 0.3 ms more.
+
+| Workload | `trust_clock = false` | `true` | 0.2.0 |
+| --- | --- | --- | --- |
+| First `import xarray`, s | 4.77, 5.36, 4.65 | 2.13, 2.62, 2.23 | 4.89, 4.49, 4.94 |
+| Repeated | 4.46, 4.92, 4.33 | 0.78, 0.94, 0.94 | 3.88, 3.98, 4.40 |
+| First `ls -l`, s | 1.04, 1.14, 1.01 | 0.044, 0.068, 0.049 | 0.46, 0.50, 0.52 |
+| Repeated | 0.94, 1.13, 1.03 | 0.049, 0.054, 0.033 | 0.45, 0.50, 0.53 |
+| `stat`, ms | 0.77, 0.82, 0.83 | 0.003, 0.003, 0.004 | 0.69, 0.72, 0.78 |
+| `stat` of an absent name, ms | 0.79, 0.82, 0.83 | 0.006, 0.007, 0.009 | 0.72, 0.74, 0.87 |
+| Reading 20 kB, ms | 4.04, 4.52, 4.43 | 0.26, 0.25, 0.17 | 3.59, 3.70, 4.16 |
+| Sequential read, ms | 0.60, 0.68, 0.66 | 0.064, 0.040, 0.034 | 0.56, 0.60, 0.65 |
+| Random read, ms | 0.88, 1.05, 1.02 | 0.77, 0.85, 0.91 | 1.28, 1.36, 1.49 |
+| Append, ms | 0.59, 0.65, 0.61 | 0.055, 0.030, 0.021 | 0.57, 0.60, 0.55 |
+| Create, write and close, ms | 7.7, 9.2, 10.4 | 8.9, 10.3, 9.3 | 7.3, 7.5, 8.5 |
+| `unlink`, ms | 2.8, 2.8, 3.3 | 4.1, 4.9, 4.1 | 2.5, 2.5, 2.7 |
+| Checkpoint of 512 MiB, MiB/s | 1,360, 1,170, 1,270 | 1,480, 1,450, 1,150 | 1,490, 1,350, 1,390 |
+| Its restart read, MiB/s | 1,550, 1,430, 1,490 | 1,670, 1,620, 1,580 | 1,460, 1,470, 1,370 |
+| Random read through the library, ms | 1.58, 1.57, 1.75 | 1.61, 1.29, 1.23 | 2.09, 2.46, 2.35 |
+
+## Further runs of commit 12d519dd
+
+| One mount | System calls | With `leasefs run` | 0.2.0 |
+| --- | --- | --- | --- |
+| Grid of 1 MiB from 4 ranks, ms | 63, 53, 56 | 67, 54, 61 | 68, 76, 83 |
+| `dd bs=512 count=100000`, s | 4.51, 3.58, 4.05 | 0.66, 0.55, 0.55 | 4.83, 4.15, 5.31 |
+| `true`, ms | 1.0, 0.7, 0.8 | 17.4, 18.3, 18.2 | |
+
+| Restart reads, MiB/s | leasefs | 0.2.0 |
+| --- | --- | --- |
+| 128 ranks on one mount, segmented | 3,900, 3,820, 3,670 | 3,830, 3,750, 3,750 |
+| Strided | 3,300, 3,100, 3,160 | 3,110, 3,130, 2,830 |
+| Grid | 2,720, 2,700, 2,670 | 2,730, 2,570, 2,530 |
+| Mesh | 1,970, 1,870, 1,730 | 1,470, 1,580, 1,440 |
+| Records of 200 B | 293, 323, 307 | 234, 239, 232 |
+| 4,000 library clients, segmented | 4,340, 4,190, 3,810 | 4,500, 4,180, 3,770 |
+| Strided | 3,130, 3,040, 2,870 | 3,080, 2,980, 2,860 |
+
+## Replaced figures
+
+### 128 ranks on one mount
+
+Commit 5817017 on one virtual machine with 32 cores, which also ran 8 data servers on tmpfs. The host disturbed each third run.
+
+| Checkpoint, MiB/s | System calls | With `leasefs run` |
+| --- | --- | --- |
+| Segmented, 8 GiB | 2,955, 3,175, 2,444 | |
+| Strided, 4 GiB | 1,513, 1,575, 1,245 | 2,238, 2,385, 1,769 |
+| Grid, 2 GiB | 986, 1,075, 889 | 1,703, 1,767, 1,424 |
+
+### One machine over loopback
+
+32 AMD EPYC cores, with 4,000 library clients and 200 data servers on tmpfs, so that the processors are the limit. Other tenants of the
+host delayed some runs, most of all the first in each list. The runs alternated with those of 0.1.0.
+
+| `leasefs bench` | Seconds | 0.1.0 |
+| --- | --- | --- |
+| `checkpoint --size 12G`, six runs | 3.1 to 6.7 | 3.7 to 10.3 |
+| `checkpoint --size 8G --pattern strided` | 15.3, 7.0, 6.4 | 3.4, 4.7, 5.2 |
+| `checkpoint`, 4 KiB to each of 4 files, nine runs | 0.62 to 1.04 | 0.55 to 0.84 |
+| `recall --file-size 40G`; the bound is 0.5 | 1.15, 0.54, 0.30 | 0.17, 0.66, 0.28 |
+| `failover --layouts 50000`: first commit | 1.58, 1.24, 1.24 | 1.10, 1.11, 1.16 |
+| Then the reclaim of all layouts | 0.73, 0.88, 0.42 | 0.15, 0.18, 0.24 |
+
+The peak memory was 68 MiB for a data server and 168 MiB for a metadata server.
+
+### Unmodified programs
+
+| Program | Behind 0.2 ms | Behind 2 ms | Bottleneck |
+| --- | --- | --- | --- |
+| Repeated `import xarray`, s; 0.8 to 1.0 on a local disk, and the target is three times that | 3.2, 3.2, 3.1; on an idle machine 5 to 6 times the local disk | 7.8, 7.4, 7.8 | 1,600 round trips, 700 of them for the times of directories |
+| `ls -l` of 600 files, s | 0.09, 0.30, 0.13 | 0.18, 0.18, 0.21 | The kernel's requests to the mount |
