@@ -165,6 +165,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [roofline](roofline.md) | The limit is fio, measured beside each run | The history of runs against `baseline` |
 | [checkpoint-cost](checkpoint-cost.md) | The stricter promises stay | A cost of 9% for segments and 16 to 50% for records where processors are the limit; 95% of congested links |
 | [performance-0.1](performance-0.1.md) | | Every run of the first release, and its bottlenecks |
+| [performance-0.3](performance-0.3.md) | | The gaps and further runs of release 0.3; `ls -l` is slower without a trusted clock |
 | [benchmark-design](benchmark-design.md) | Test data from one stream with a prime period | Every byte is verified at no cost to the stall |
 | [simulator](simulator.md) | Checkers of both calls and frames | 18 kinds of bug that no scripted scenario had found |
 | [history-checker](history-checker.md) | Rules that need no search | Detects 7 of 9 disabled mechanisms from the outside |
