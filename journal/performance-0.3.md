@@ -14,11 +14,11 @@ A model ran these on idle virtual machines with 32 AMD EPYC cores, with all serv
 | A checkpoint of 512 MiB behind 2 ms is 6 to 29% slower than with 0.2.0 | Not established; it lasts under a second | Open |
 | `status --check` exited with 1 straight after `cluster up`, in two of three starts | It reported an impaired etcd member once, and no ready standby once | Open. `cluster up` cannot simply wait for a clean check, because it also starts clusters with lasting warnings. |
 
-A wrong guess: the first version was expected to lose behind limited links too. With 8 mounts it also fills them, and only its grid depends on free processors.
+With 8 mounts, even the first version fills limited links. Only its grid depends on free processors, so that setup separates leasefs from CephFS but not its versions.
 
 ## Caches behind 0.2 ms
 
-Commit 12d519dd. The delaying process adds about 0.3 ms more.
+Commit 12d519dd. With the mount and the delaying process, a call with one round trip takes about 0.6 ms.
 
 | Workload | `trust_clock = false` | `true` | 0.2.0 |
 | --- | --- | --- | --- |
