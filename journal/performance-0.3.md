@@ -10,8 +10,8 @@ A model ran these on idle virtual machines with 32 AMD EPYC cores, with all serv
 | Without a trusted clock, `ls -l` takes twice as long as with 0.2.0 | `getxattr` of the ACL now returns `ENODATA`, where `EOPNOTSUPP` had made `ls` stop asking. `strace` counts 22 calls for 20 files, and 1 with 0.2.0. Each system call has its own clock probe. | Open. One probe for two system calls would let a paused machine answer from an expired lease. |
 | Without a trusted clock, directory leases do not speed up `import xarray` | The probe takes the round trip that the lease saves | Open; the changelog now states the condition |
 | Any `qos` limit halves the rate of a grid on a mount | Limited programs use no staging buffers | Stated in the reference |
-| Library clients reach 73 to 80% of a `qos` limit in a job of 3 s | Not established; mounts reach 100% | Open |
-| A checkpoint of 512 MiB behind 2 ms is 6 to 29% slower than with 0.2.0 | Not established; it lasts under a second | Open |
+| Library clients reach 73 to 80% of a `qos` limit in a job of 3 s | A fixed 0.8 to 1.1 s, of unknown origin: a job of 15 s reaches 95%. Mounts reach 100%. | Stated in the reference |
+| A checkpoint of 512 MiB behind 2 ms is up to 34% slower than with 0.2.0 | Not established. It is at most 0.25 s, also shows with a trusted clock, and does not grow with the size. | Open |
 | `status --check` exited with 1 straight after `cluster up`, in two of three starts | It reported an impaired etcd member once, and no ready standby once | Open. `cluster up` cannot simply wait for a clean check, because it also starts clusters with lasting warnings. |
 
 With 8 mounts, even the first version fills limited links. Only its grid depends on free processors, so that setup separates leasefs from CephFS but not its versions.
@@ -45,6 +45,11 @@ Commit 12d519dd. With the mount and the delaying process, a call with one round 
 | Grid of 1 MiB from 4 ranks, ms | 63, 53, 56 | 67, 54, 61 | 68, 76, 83 |
 | `dd bs=512 count=100000`, s | 4.51, 3.58, 4.05 | 0.66, 0.55, 0.55 | 4.83, 4.15, 5.31 |
 | `true`, ms | 1.0, 0.7, 0.8 | 17.4, 18.3, 18.2 | |
+
+| Behind 2 ms | `trust_clock = false` | `true` | 0.2.0 |
+| --- | --- | --- | --- |
+| Checkpoint of 512 MiB, 8 ranks on 2 mounts, MiB/s | 598, 887, 730 | 783, 839, 697 | 839, 942, 935 |
+| Its restart read, MiB/s | 794, 870, 904 | 1,030, 1,110, 1,040 | 692, 726, 728 |
 
 | Restart reads, MiB/s | leasefs | 0.2.0 |
 | --- | --- | --- |
