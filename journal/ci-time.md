@@ -114,7 +114,7 @@ Three probes found the third and the fifth, and bounded the rest:
 
 | Probe | Result |
 | --- | --- |
-| Log each wait that takes over 35% of its timeout | Besides the eviction, none took over half |
+| Log each wait that takes over 35% of its timeout | Besides the eviction, none took over half. Of the library calls, a read behind links with a queue of 25 s took up to 74 s, with an `operation_timeout` of 120 s |
 | Commit idle writes after 0.2 ms, in 362 application tests | 13 failed. Four are the fifth finding. The other nine have only 0.6 s between two writes of one process, some with another mount's commit in between, and are unchanged |
 | Delay the first 14 commands of a test by 0.8 s each, in 415 tests | One failed, which needs three writes during a drain. It is unchanged |
 
