@@ -68,4 +68,4 @@ lock, whose holder waited for the revocation. Only the lookup of an inode that t
 | --- | --- |
 | A revocation waits for the kernel's timeouts | `test_changes_of_another_mount` fails |
 | An idle holder learns of revocations | 16 of 30 random seeds with trees fail |
-| A change waits for the callback's answer | None of 234 such seeds fails: the callback is still sent, and arrives first. The scenarios that hold it back were not run against this mutant. |
+| A change waits for the callback's answer | None of 234 such seeds fails: the callback is still sent, and arrives first. The scenarios that hold it back [fail](simulator.md#the-mutants-before-release-03). |

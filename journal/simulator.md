@@ -87,6 +87,81 @@ the nine mutations were caught only by their scenarios:
 Removing the lease check at commit alone changes nothing, because expiry also removes the layout. The
 mutation therefore acknowledges the commit of an unknown layout as well.
 
+## The mutants before release 0.3
+
+44 of the 45 mutants ran, on `c5cb7b70`, with fewer seeds than the default of 500 and without the Spin model. Not run, for lack of time: `grace_stamp_rule`.
+`status_probe` no longer applied and `cached_degraded_count` no longer compiled; both were repaired. Eleven mutants are new.
+
+Only `migration_redundancy` survived both the seeds and the scenarios; `SourceStaysUntilTheCopyHasAllItsReplicas` now detects it.
+The scenario that detects `stripe_fence_check` had a name that the runner's filter missed.
+
+| Mutant | Failing seeds | Failing scenarios |
+| --- | --- | --- |
+| `fence_check` | 20 of 24 | 20 |
+| `stripe_fence_check` | 4 of 100 | 0, now 1 |
+| `stale_grant_barrier` | 13 of 100 | 1 |
+| `commit_lease_check` | 5 of 100 | 30 |
+| `grace_period` | 8 of 100 | 12 |
+| `silence_wait` | 3 of 100 | 8 |
+| `silence_end` | 0 of 100 | 2 |
+| `fence_wait` | 20 of 23 | 12 |
+| `commit_incarnation_check` | 2 of 100 | 3 |
+| `write_ordering_wait` | 9 of 100 | 12 |
+| `stamp_margin_wait` | 2 of 100 | 5 |
+| `staged_margin_wait` | 1 of 100 | 5 |
+| `staged_merge_interval` | 1 of 100 | 3 |
+| `staged_visibility` | 15 of 100 | 5 |
+| `stamp_margin_callback` | 1 of 100 | 6 |
+| `stamp_margin_acknowledgement` | 0 of 100 | 1 |
+| `stamp_lease_overlap` | 0 of 100 | 2 |
+| `stamp_lease_start` | 0 of 100 | 1 |
+| `stamp_lease_expiry` | 0 of 100 | 1 |
+| `stamp_lease_pattern` | 0 of 100 | 1 |
+| `leased_stamp_floor` | 0 of 100 | 1 |
+| `cached_degraded_count` | 12 of 100 | Not run |
+| `status_probe` | 13 of 100 | 0; see below |
+| `view_lease_revocation` | 6 of 100 | 12 |
+| `directory_lease_revocation` | 0 of 250 | 4 |
+| `directory_callback_wait` | 0 of 250 | 4 |
+| `deferred_open_callback` | 0 of 100 | 1 |
+| `revocation_overflow` | 0 of 100 | 1 |
+| `deferred_open_retention` | 0 of 100 | 1 |
+| `deferred_cache_revocation` | 9 of 100 | 5 |
+| `unlinked_file_retention` | 0 of 100 | 3 |
+| `own_writes_version` | 9 of 100 | 1 |
+| `evicted_writer_revocation` | 0 of 100 | 1 |
+| `data_cache_version` | 20 of 90 | 2 |
+| `lost_hole_report` | 1 of 100 | 6 |
+| `read_version_check` | 15 of 100 | 0 |
+| `name_cache_probe` | 0 of 100 | 2 |
+| `overtaken_name_reply` | 2 of 100 | 1 |
+| `prefetch_revocation` | 0 of 100 | 2 |
+| `prefetch_expiry` | 0 of 100 | 1 |
+| `commit_quorum` | 1 of 100 | 3 |
+| `shard_map_check` | 1 of 100 | 1 |
+| `migration_change_check` | 20 of 23 | 3 |
+| `migration_redundancy` | 0 of 100 | 0, now 1 |
+
+The seeds miss `directory_callback_wait` because of the workload, not the checker. Only one seed in six has leased trees, and a stale result needs a delayed
+callback whose holder looks up the changed path within the second that its lease has left. `HolderWithoutCallbacksSeesRandomChanges` runs the same
+workload and checker with the callbacks held back, and reports the mutant after 7 simulated seconds. The default workload is unchanged.
+
+No mutant covers quotas, QoS, restore or the rebuild of shards.
+
+### Scenarios under other seeds
+
+`status_probe` failed a scenario of clock stops that does not depend on the status: the mutant had only changed the random sequence. So the suites named
+`*Scenario*` were run with 24 other seeds of the simulator, and those of clocks with 80. Four tests were wrong, and none showed a bug of the product:
+
+| Scenario | Failing seeds | Cause | After the fix |
+| --- | --- | --- | --- |
+| `CommittedWritesKeepTheirOrderUnderRandomClockStops` | 4 of 80 | `FenceChecker` let a lease run while the metadata server's clock was stopped | 0 of 101 |
+| `WriteWithAStampFromALaggingClockFailsItsCommit` | 5 of 80 | A stop of 300 ms was measured as slightly more, and the test expected "0.29" | 0 of 101 |
+| `RequestOfAForgottenClientIsNotExecutedTwice` | 3 of 24 | A held reply was lost on a connection that stayed open, which TCP excludes | 0 of 25 |
+| `RepeatedAttemptsCountAsAWaitForTheLock` | 8 of 24 | Ten intervals of 1 s are less than a lease on a slow clock | 0 of 25 |
+
+Most of the larger suites, whose names end in `Test`, were not run with other seeds.
+
 ## The Spin model
 
 One model with tickets, time, client state, two grants, one write and one failover had passed 10 million

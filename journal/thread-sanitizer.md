@@ -1,10 +1,37 @@
-# ThreadSanitizer on `a2f51fa`
+# ThreadSanitizer
+
+## Before release 0.3
+
+The second run covered the shared writer, the staging buffers, the combining lock, shared commits, the cache leases and QoS.
+It found no race and no lock-order inversion. Every process wrote its reports to a file, through `log_path`. A planted race in
+`CombiningLock::acquire_or_enqueue()` was reported by mounts, data servers and a metadata server.
+
+The only report was false: two threads of `InodeBarrier` used descriptor 0 at once. Each has its own descriptor table, which the
+sanitizer does not model. Their two functions are now suppressed.
+
+| Tests | Commit | Result |
+| --- | --- | --- |
+| `common_test`, `rpc_test`, `fuse_test`, `system_test`, `etcd_test`; the threaded tests of `client_test` and `data_test` | `c5cb7b70` | 91 passed |
+| Interception, staggered syncs, and the random calls with each fault | `c5cb7b70` | 25 passed |
+| The random calls with `libleasefs_intercept.so` preloaded | `c5cb7b70` | 6 passed |
+| One parameter set of most tests in 49 files: caches, mappings, signals, shutdown, QoS, erasure coding, migration, restore, server faults | `c5cb7b70` | 287 passed, 1 expected failure, 1 skipped, 1 failed |
+| Histories on a cluster, and `test_library.py` | `c5cb7b70` | 10 passed; 2 long histories were stopped after 400 s |
+| The sanitized shared library: 10 threads with random calls on shared handles, plain, with a lease expiry and with a failover; 5 scenarios of `process_scenarios.c`, mostly at exit | `c5cb7b70` | About 8,000 random calls, no wrong byte; the program was not kept |
+| Write-back, mapped stores, shutdown, interception and the random calls again | `93af4d61` | 58 passed |
+
+`test_process_overloaded_with_tiny_batches_keeps_its_leases` failed in both of its runs: leases of 1 s expired. Its 96 sanitized clients shared one
+core, at a load average above 150 on 32 cores. It was not repeated on an idle machine.
+
+The upgrade tests and most of the MPI, space and etcd fault tests did not run. `libleasefs_intercept.so` is never instrumented, and the sanitizer sees no
+other process, so it does not check the protocol of the rings in shared memory. The limits at the end of this entry still hold.
+
+## The first run, on `a2f51fa`
 
 The existing tests gave no report of a race or a lock-order inversion, and none failed from the sanitizer's
 slowness. No suppression was added. Reading the handlers found one [use after free](bugs/use-after-reply.md),
 which the sanitizer reported only under a test written for it. Some of the later runs included its fix.
 
-## What ran
+### What ran
 
 Time allowed at most one parameter set of most test functions.
 
@@ -24,7 +51,7 @@ second run, with that library from the release build.
 
 The random calls are `tests/applications/test_concurrent_calls.py` with `--soak`. They check no data.
 
-## What did not run
+### What did not run
 
 - The upgrade tests and the others that need an earlier release; `test_mpi.py`, `test_deployment.py`,
   `test_configuration_values.py` and `test_symbol_versions.py`.

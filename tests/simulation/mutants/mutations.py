@@ -196,7 +196,9 @@ MUTATIONS = {
                 if (term != term_.number || term_.runtime.get_time() >= expiry) {
                   const uint64_t rate = term_.runtime.get_size_limit({"scan_rate", 5'000'000});
                   size_t size = 0;
-                  for (const auto& entry : term_.state.files) size += entry.second.stripes.size();
+                  for (FileId id = 0; (id = term_.state.files.find_next(id)) != 0;) {
+                    size += term_.state.files.at(id).stripes.size();
+                  }
                   cache = {term_.number, term_.runtime.get_time() + Duration(1s) * size / rate,
                            count_degraded_stripes(is_reliable)};
                 }
