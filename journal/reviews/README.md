@@ -8,7 +8,7 @@ and the leads that it had no time for. The short ids there, such as M8 or CO26, 
 [chronicles](chronicles.md), [clocks](clocks.md), [commands](commands.md), [connectors](connectors.md), [copies](copies.md), [counts](counts.md),
 [delegated-decoding](delegated-decoding.md), [descriptors](descriptors.md), [exits](exits.md), [finishes](finishes.md), [growths](growths.md), [handovers](handovers.md), [histories](histories.md), [history](history.md),
 [inventories](inventories.md), [jobs](jobs.md), [ledgers](ledgers.md), [libraries](libraries.md), [lineages](lineages.md), [log-encoding](log-encoding.md), [loss-states](loss-states.md), [marks](marks.md),
-[migration](migration.md), [mount](mount.md), [mounts](mounts.md), [moves](moves.md), [notices](notices.md), [operator](operator.md), [outages](outages.md), [pages](pages.md),
+[migration](migration.md), [mount](mount.md), [mounts](mounts.md), [moves](moves.md), [notices](notices.md), [operator](operator.md), [outages](outages.md), [pages](pages.md), [pending-writes](pending-writes.md),
 [prefetching](prefetching.md), [procedures](procedures.md), [programs](programs.md), [promises](promises.md), [racks](racks.md), [ranks](ranks.md), [records](records.md), [renames](renames.md),
 [reserves](reserves.md), [restores](restores.md), [runbooks](runbooks.md), [shifts](shifts.md), [signals](signals.md), [silence](silence.md), [slots](slots.md),
 [probes-grants-and-fsync](probes-grants-and-fsync.md), [send-window](send-window.md), [snapshots](snapshots.md), [spares](spares.md), [stripe-fences](stripe-fences.md), [timelines](timelines.md), [trashes](trashes.md), [upgrades](upgrades.md), [volumes](volumes.md),
