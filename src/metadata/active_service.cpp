@@ -32,6 +32,10 @@ const pb::RequestContext& get_context(const Request& request) {
   }
 }
 
+template <typename M>
+constexpr bool kMayGrantSpace = std::is_same_v<M, pb::Open> || std::is_same_v<M, pb::OpenPath> ||
+                                std::is_same_v<M, pb::GetSpace>;
+
 }  // namespace
 
 ActiveService::ActiveService(Runtime& runtime, journal::Journal& journal, State& state,
@@ -142,8 +146,7 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
     if constexpr (requires { call.request.has_send_time(); }) command_order_.finish_execution();
     if constexpr (std::is_same_v<M, pb::GetSpace>) {
       // Write calls wait for this reply. Space grants are not journaled, but quota usage is.
-      const bool is_space_only = reply && reply->has_grant() && !reply->grant().has_quota() &&
-                                 !quota_grants_.has_pending_exemption();
+      const bool is_space_only = reply && reply->has_grant() && !reply->grant().has_quota();
       if (!is_space_only || !term_.has_leader_lease()) co_await term_.wait_until_durable();
     }
     if constexpr (kMayInvalidateQuotaGrants<M>) {
@@ -163,6 +166,10 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
     if constexpr (requires { quota_grants_.process_reply(call.request, *reply); }) {
       quota_grants_.process_reply(call.request, *reply);
     }
+  }
+  if constexpr (kMayGrantSpace<M>) {
+    // The grant is complete here. A failover must not restore a quota that it disregards.
+    if (reply && quota_grants_.has_pending_exemption()) co_await term_.wait_until_durable();
   }
   if constexpr (std::is_same_v<M, pb::Connect>) {
     // A new lease starts without rules.

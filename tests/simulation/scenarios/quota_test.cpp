@@ -118,6 +118,54 @@ TEST_P(QuotaTest, RemovalThatAFailoverUndoesAdmitsNoWrite) {
               fails_with(ErrorCode::kQuotaExceeded));
 }
 
+TEST_P(QuotaTest, RemovalDuringAnOpenPathAdmitsNoWrite) {
+  pb::SetQuota::Request removal;
+  removal.mutable_subject()->set_kind(pb::QUOTA_KIND_DIRECTORY);
+  removal.set_max_bytes(0);
+  ASSERT_THAT(simulator.run_task(cluster.call_as_operator<pb::SetQuota>(removal)), is_ok());
+  ASSERT_THAT(simulator.run_task(open_writer().file->close()), is_ok());
+  ClientMachine& machine = cluster.add_client();
+  ASSERT_TRUE(simulator.run_until([&] { return machine.get_session() != nullptr; }));
+  client::Session& session = *machine.get_session();
+  simulator.run_for(1s);
+  MetadataMachine& active = *cluster.find_active_server();
+  cluster.get_store().get_options().delay = {20ms, 20ms};
+
+  // The record of the OPENPATH becomes durable, and that of the removal does not.
+  removal.mutable_subject()->set_kind(pb::QUOTA_KIND_USER);
+  TaskScope calls;
+  Node& node = cluster.get_operator_node();
+  const Timer removal_timer(node, 12ms, [&] { calls.spawn(send_request(removal)); });
+  const Timer partition_timer(node, 28ms, [&] {
+    cluster.get_store().set_reachable(active.get_node(), false);
+    calls.cancel_all();
+  });
+  const Timer crash_timer(node, 200ms, [&] { active.crash_process(); });
+  pb::OpenPath::Request lookup;
+  *lookup.mutable_location() = client::make_location("/0");
+  const auto path = simulator.run_task(session.call(lookup), 60s).value();
+  ASSERT_TRUE(path.has_layout());
+  pb::Open::Request request = make_open_request("/0", true);
+  request.clear_location();
+  request.set_create(false);
+  request.set_read(false);
+  request.mutable_location()->set_base_id(path.steps().rbegin()->file_id());
+  Writer& writer = writers.emplace_back(Writer{
+      machine,
+      simulator
+          .run_task(session.open(request, {.prefetched_layout_id = path.layout().layout_id()}), 60s)
+          .value()});
+  const std::string bytes(kLimitBytes + 1, 'x');
+  const std::array pieces{client::WritePiece{0, bytes}};
+  EXPECT_THAT(simulator.run_task(writer.file->write(pieces), 60s),
+              fails_with(ErrorCode::kQuotaExceeded));
+  EXPECT_THAT(simulator.run_task(writer.file->close(), 60s), is_ok());
+  const auto quotas = simulator.run_task(cluster.call_as_operator<pb::GetQuotas>({}), 60s).value();
+  for (const pb::QuotaReport& report : quotas.reports()) {
+    EXPECT_LE(report.used_bytes(), kLimitBytes) << report.ShortDebugString();
+  }
+}
+
 TEST_P(QuotaTest, GrantOfCrashedClientReturnsToOthers) {
   open_writer();
   ClientMachine& machine = open_writer().machine;
