@@ -9,6 +9,17 @@ One independent tester, a model, read c3ebeccd, d3d2d3a9, 61cb4e07 and 5fd507b7 
 | c3ebeccd | A paused client has a file open for writing, without a segment or a write. A mount calls `msync` on 12 to 40 separate pages and the partial last page, while another one extends the file. The `msync` gave `EIO` and lost the last page's store in 6 of 7 runs; before, in none of 3 with 40 pages. An `msync` of five pages takes 5 s. | Each write-back request waits again for the timeout of CHECKPENDING, so the last page misses the quarter of a lease that the recall of its pin allows. If the paused client has a segment, the earlier code fails too. |
 | 61cb4e07 | A quota's removal arrives during an OPENPATH, and a failover undoes it. The writer exceeds the limit, in 6 of 6 simulated runs. | OPENPATH adds its grant after its wait for the journal, and only GETSPACE checks `has_pending_exemption()`. |
 
+## Outcome
+
+Another model fixed both.
+
+| Find | Fix | Tests |
+| --- | --- | --- |
+| The paused writer | [One timeout per pause, and no query during the recall of a pin](../bugs/write-back-omits-unchanged-bytes.md). The tester's program passed with 0 to 40 pages, and its `msync` of five pages took 0.6 s. | `PausedWriterDelaysOnlyTheFirstCheck`, `test_paused_idle_writer_loses_no_store_in_the_last_page`. No test isolates the rule for the recall. |
+| OPENPATH | Every reply with a space grant checks `has_pending_exemption()` in one place, after the grant is complete. | `RemovalDuringAnOpenPathAdmitsNoWrite` |
+
+An older limit remains. With the minimum lease of 1 s, the recall allows 250 ms, and 40 write-backs on the busy machine can exceed that by themselves. The same program then gave `EIO` in 1 of 4 runs, and in 1 of 3 with c5cb7b70.
+
 ## What held
 
 - No write-back replaced another writer's returned write. Three mounts, a program with the interception library and a library client, also in relaxed mode, used the same and neighbouring

@@ -18,7 +18,7 @@ from support.processes import wait_until
 
 MIB = 1 << 20
 StartCluster = Callable[..., Cluster]
-# A write-back saves single bytes if another writer does not answer within a tenth of the lease.
+# A write-back saves single bytes if another writer does not answer within 5% of the lease.
 LONG_LEASE = "100s"
 
 

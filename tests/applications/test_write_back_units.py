@@ -12,6 +12,7 @@ from applications.machines import Machines
 from applications.test_rewrite_recognition import (
     crash_writer_mount, rename_and_read, start_writer, wait_for_abort)
 from support.cluster import Cluster
+from support.metrics import fetch_metrics
 from support.processes import pause_process, wait_until
 
 StartCluster = Callable[..., Cluster]
@@ -63,3 +64,30 @@ def test_concurrent_write_backs_of_one_page_save_each_store_or_fail(
                 execute_line(writer, "mapping.close(); os.close(descriptor)")
             if results == ["ok", "ok"]:
                 assert paths[0].read_bytes()[:3] == b"xx."
+
+
+def test_paused_idle_writer_loses_no_store_in_the_last_page(start_cluster: StartCluster) -> None:
+    """The recall of the size pin allows 10 s, less than one CHECKPENDING timeout per dirty page."""
+    cluster = start_cluster(data_servers=2, metadata_servers=1, lease="40s")
+    paths = [cluster.mount().path / "file" for _ in range(2)]
+    size = 100 * mmap.PAGESIZE + 100
+    paths[0].write_bytes(b"." * size)
+    idle_client = cluster.start_client()
+    idle_client.open_file("/file", "rw")
+    with cluster.start_client("recaller").open_file("/file", "rw") as file:
+        file.acquire_exclusive_layout()  # The idle writer then has no segment.
+    with start_interpreter(paths[0]) as mapper, start_interpreter(paths[1]) as extender:
+        execute_successfully(
+            mapper, "import mmap; mapping = mmap.mmap(descriptor, 0)",
+            *(f"mapping[{2 * index * mmap.PAGESIZE}] = ord('x')" for index in range(12)),
+            f"mapping[{size - 1}] = ord('x')")
+        with pause_process(idle_client.process.pid):
+            send_line(mapper, "mapping.flush()")
+            wait_until(
+                lambda: fetch_metrics(cluster, "mds0", "CheckPendingWrites").get(
+                    "leasefs_metadata_request_duration_seconds_count"),
+                "the first CHECKPENDING has ended")
+            execute_successfully(
+                extender, f"os.pwrite(descriptor, b'y', {size}); os.fsync(descriptor)")
+            assert read_result(mapper) == "ok"
+    assert paths[1].read_bytes()[size - 2:] == b".xy"

@@ -7,9 +7,9 @@
 namespace leasefs::metadata {
 namespace {
 
-// A request waits for up to two rounds, and the write-back that answers the recall of a size pin
-// has only a quarter of a lease.
-constexpr int kQueryTimeoutsPerLease = 10;
+// A request waits for up to two rounds. The recall of a size pin may wait for that request, and
+// needs most of its quarter of a lease for the write-back.
+constexpr int kQueryTimeoutsPerLease = 20;
 
 }  // namespace
 
@@ -47,7 +47,8 @@ Task<> PendingWriteService::run_rounds(FileId file_id) {
       for (const LayoutId layout_id : file->layout_ids) {
         const Layout& layout = term_.state.layouts.at(layout_id);
         if (!layout.may_write) continue;
-        const bool is_silent = term_.state.clients.at(layout.client_id).is_silent();
+        const bool is_silent = term_.state.clients.at(layout.client_id).is_silent() ||
+                               overdue_layout_ids_.contains(layout_id);
         queries.spawn_task(query_layout(
             *round, layout_id, is_silent ? nullptr : sessions_.find_channel(layout.client_id)));
       }
@@ -68,9 +69,23 @@ Task<Status> PendingWriteService::query_layout(Round& round, LayoutId layout_id,
     const auto response = co_await channel->call<pb::ListPendingWrites>(
         request, term_.options.lease / kQueryTimeoutsPerLease);
     if (response) ranges = RangeSet::decode_ranges(response->reply.ranges());
+    if (has_error(response, ErrorCode::kTimeout) && overdue_layout_ids_.insert(layout_id).second) {
+      scope_.spawn(wait_for_answer(layout_id, channel));
+    }
   }
   if (!ranges.is_empty()) round.pending_writes.emplace_back(layout_id, std::move(ranges));
   co_return Status();
+}
+
+Task<> PendingWriteService::wait_for_answer(LayoutId layout_id, rpc::ChannelPointer channel) {
+  pb::ListPendingWrites::Request request;
+  request.set_layout_id(layout_id);
+  while (term_.state.find_layout(layout_id) != nullptr) {
+    const auto response =
+        co_await channel->call<pb::ListPendingWrites>(request, term_.options.lease);
+    if (!has_error(response, ErrorCode::kTimeout)) break;
+  }
+  overdue_layout_ids_.erase(layout_id);
 }
 
 }  // namespace leasefs::metadata

@@ -78,10 +78,29 @@ TEST_F(PendingWritesScenario, WriterThatDoesNotAnswerCountsAsPendingAndKeepsItsW
   ASSERT_THAT(run_task(writer.write_text(0, "x")), is_ok());
   hold_frames<pb::ListPendingWrites>(writer, rpc::FrameKind::kRequest);
   const SimulatedTime end_time = simulator.get_time() + 2 * kLease;
-  while (simulator.get_time() < end_time) ASSERT_FALSE(is_range_idle(checker, kSecondPage));
+  while (simulator.get_time() < end_time) {
+    ASSERT_FALSE(is_range_idle(checker, kSecondPage));
+    simulator.run_for(10ms);
+  }
   release_frames();
+  simulator.run_for(100ms);  // The answer reaches the metadata server.
   EXPECT_TRUE(is_range_idle(checker, kSecondPage));
   EXPECT_THAT(run_task(writer.file->sync_file()), is_ok());
+}
+
+// The recall of a size pin allows a quarter of a lease for all write-backs that precede its own.
+TEST_F(PendingWritesScenario, PausedWriterDelaysOnlyTheFirstCheck) {
+  Client& checker = add_client();
+  Client& writer = add_client();
+  for (int pause_index = 0; pause_index < 2; ++pause_index) {
+    writer.machine.get_node().set_paused(true);
+    const SimulatedTime start_time = simulator.get_time();
+    for (int index = 0; index < 12; ++index) EXPECT_FALSE(is_range_idle(checker, kFirstPage));
+    EXPECT_LT(simulator.get_time() - start_time, kLease / 10);
+    writer.machine.get_node().set_paused(false);
+    simulator.run_for(100ms);
+    EXPECT_TRUE(is_range_idle(checker, kFirstPage));
+  }
 }
 
 TEST_F(PendingWritesScenario, NoRangeIsIdleAfterALoss) {
