@@ -6,8 +6,9 @@ import os
 
 import pytest
 
-from cluster.restores import (finish_restore, list_lost_files, restore_backup, restore_cluster,
-                              take_backup, wait_until_fsck_passes)
+from cluster.restores import (finish_restore, get_file_id, list_lost_files, recover_known_files,
+                              restore_backup, restore_cluster, take_backup, wait_until_fsck_passes,
+                              wait_until_records_are_applied)
 from cluster.workloads import MIB, assert_same_bytes, generate_bytes
 from support.processes import wait_until
 
@@ -122,6 +123,30 @@ def test_restore_finds_the_data_of_migrated_files(start_cluster):
     cluster.run_command("lost-found", "recover", copy["id"], "/recovered")
     cluster.run_command("accept-loss", "/recovered")
     assert_same_bytes(client.read_file("/recovered"), data["/later"], "file")
+
+
+def test_restore_keeps_later_writes_under_the_storage_id_from_before_a_migration(start_cluster):
+    cluster = start_cluster(metadata_servers=1, data_servers=2)
+    cluster.run_command("put", "-", "/file", input="first")
+    file_id = get_file_id(cluster, "/file")
+    earlier_backup_path = take_backup(cluster, "earlier.backup")
+    cluster.run_command("migrate", "/file", "--stripe-count=1", "--stripe-unit=64K")
+    wait_until(lambda: not any(cluster.directory.glob(f"ds*/data/{file_id}-*")),
+               "the old form is deleted")
+    later_backup_path = take_backup(cluster, "later.backup")
+    restore_cluster(cluster, earlier_backup_path)
+    assert recover_known_files(cluster) == ["/file"]
+    client = cluster.start_client()
+    client.write_file("/file", b"second")
+    client.disconnect()
+    wait_until_records_are_applied(cluster)
+
+    assert restore_cluster(cluster, later_backup_path)["diverged_replica_count"] == 2
+    assert cluster.start_client("restored").read_file("/file") == b"first"
+    [log_path] = cluster.get_disk_path("ds0").glob("diverged-*.log")
+    output_path = cluster.directory / "exported"
+    cluster.run_command("lost-found", "export", log_path, "--output", output_path)
+    assert output_path.read_bytes() == b"second"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,

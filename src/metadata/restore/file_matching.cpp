@@ -196,11 +196,15 @@ FileMatcher::FileMatcher(const Term& term)
   }
 }
 
+bool FileMatcher::has_record_after_backup(const pb::InventoryEntry& entry) const {
+  return entry.last_layout_id() >= first_lost_id_ || entry.has_later_record() ||
+         entry.restore_number() > first_lost_id_ / kRestoreIdGap;
+}
+
 // False if the replica has a record whose layout, transaction or epoch follows the backup.
 bool FileMatcher::is_from_backup(const File& file, const pb::InventoryEntry& entry) const {
-  return entry.last_layout_id() < first_lost_id_ && !entry.has_later_record() &&
-         entry.truncate_epoch() + epoch_gap_ <= file.placement.epoch &&
-         entry.restore_number() <= first_lost_id_ / kRestoreIdGap;
+  return !has_record_after_backup(entry) &&
+         entry.truncate_epoch() + epoch_gap_ <= file.placement.epoch;
 }
 
 // True if the replica has the content of the backup's stripe, or gets it from the pending records.

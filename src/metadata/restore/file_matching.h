@@ -33,6 +33,7 @@ class FileMatcher {
   // `replicas` may be empty only if the state has the file.
   [[nodiscard]] FileDecision decide_file(FileId file_id,
                                          std::span<const ReportedReplica> replicas) const;
+  [[nodiscard]] bool has_record_after_backup(const pb::InventoryEntry& entry) const;
 
  private:
   struct Comparison;

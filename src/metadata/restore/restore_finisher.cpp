@@ -124,10 +124,26 @@ Task<Status> RestoreFinisher::decide_files() {
   co_return Status();
 }
 
+void RestoreFinisher::add_diverged_replica(const ReportedReplica& replica) {
+  progress_.set_diverged_replica_count(progress_.diverged_replica_count() + 1);
+  pb::InventoryEntry& entry = *sources_.at(replica.server_id).join_request.add_diverged();
+  entry.set_file_id(replica.entry.file_id());
+  entry.set_stripe(replica.entry.stripe());
+  entry.set_shard_index(replica.entry.shard_index());
+  entry.set_version(replica.entry.version());
+  entry.set_last_layout_id(replica.entry.last_layout_id());
+}
+
 void RestoreFinisher::decide_file(FileId storage_id, std::span<const ReportedReplica> replicas) {
   const File* file = term_.state.find_stored_file(storage_id);
-  // A migration that the backup includes has replaced these replicas.
-  if (file == nullptr && term_.state.find_file(storage_id) != nullptr) return;
+  if (file == nullptr && term_.state.find_file(storage_id) != nullptr) {
+    // A migration that the backup includes has replaced these replicas. After the restore of an
+    // earlier backup they may have been written again, and their id is not free for a lost file.
+    for (const ReportedReplica& replica : replicas) {
+      if (matcher_.has_record_after_backup(replica.entry)) add_diverged_replica(replica);
+    }
+    return;
+  }
   FileDecision decision = matcher_.decide_file(file != nullptr ? file->id : storage_id, replicas);
   if (!decision.cause) {
     progress_.set_restored_file_count(progress_.restored_file_count() + 1);
@@ -138,15 +154,7 @@ void RestoreFinisher::decide_file(FileId storage_id, std::span<const ReportedRep
   } else {
     progress_.set_unknown_file_count(progress_.unknown_file_count() + 1);
   }
-  for (const ReportedReplica* replica : decision.diverged_replicas) {
-    progress_.set_diverged_replica_count(progress_.diverged_replica_count() + 1);
-    pb::InventoryEntry& entry = *sources_.at(replica->server_id).join_request.add_diverged();
-    entry.set_file_id(storage_id);
-    entry.set_stripe(replica->entry.stripe());
-    entry.set_shard_index(replica->entry.shard_index());
-    entry.set_version(replica->entry.version());
-    entry.set_last_layout_id(replica->entry.last_layout_id());
-  }
+  for (const ReportedReplica* replica : decision.diverged_replicas) add_diverged_replica(*replica);
   if (!is_dry_run_ && !decision.record.mutations().empty()) {
     term_.write_record(std::move(decision.record));
   }

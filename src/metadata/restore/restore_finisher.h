@@ -31,6 +31,7 @@ class RestoreFinisher {
   };
 
   Task<Status> fetch_page(Source& source);
+  void add_diverged_replica(const ReportedReplica& replica);
   void decide_file(FileId storage_id, std::span<const ReportedReplica> replicas);
   Task<> remove_lost_names();
   Task<> remove_lost_trash_entries();
