@@ -3,6 +3,7 @@
 import fcntl
 import mmap
 import os
+import signal
 
 import pytest
 
@@ -10,7 +11,7 @@ from cluster.restores import (finish_restore, get_file_id, list_lost_files, reco
                               restore_backup, restore_cluster, take_backup, wait_until_fsck_passes,
                               wait_until_records_are_applied)
 from cluster.workloads import MIB, assert_same_bytes, generate_bytes
-from support.processes import wait_until
+from support.processes import stop_process, wait_until
 
 
 def get_identity(path):
@@ -99,6 +100,21 @@ def test_refusals_name_the_cause_and_change_nothing(start_cluster):
     assert cluster.run_json_command("layout", "/file")["mirror_count"] == 2
     assert_same_bytes(client.read_file("/file"), data, "file")
     wait_until_fsck_passes(cluster)
+
+
+def test_migration_waits_for_a_paused_writer(start_cluster):
+    cluster = start_cluster(metadata_servers=1)
+    client = cluster.start_client()
+    with client.open_file("/file", "w") as file:
+        file.write(0, b"uncommitted")
+        stop_process(client.process.pid)
+        command = cluster.start_command("migrate", "/file", "--mirrors=3", "--wait")
+        log_path = cluster.get_client_log_path("migrate")
+        wait_until(lambda: "writes it and" in log_path.read_text() or command.poll() is not None,
+                   "the migration waits for the writer, or has ended")
+        client.process.send_signal(signal.SIGCONT)
+    assert command.wait() == 0
+    assert client.read_file("/file") == b"uncommitted"
 
 
 def test_restore_finds_the_data_of_migrated_files(start_cluster):

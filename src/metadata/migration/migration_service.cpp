@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "metadata/migration/migration_target.h"
+#include "protocol/pending_writes.pb.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -12,6 +13,7 @@ constexpr Duration kMaxWriterPause = 2s;
 constexpr size_t kMaxRecalledWriterCount = 16;
 // The cluster is busy if writes queue at one of this many servers.
 constexpr size_t kServersPerBusyServer = 4;
+constexpr int kProbeTimeoutsPerLease = 4;
 
 AccessRequest make_write_recall(FileId file_id) {
   return {.file_id = file_id,
@@ -60,6 +62,24 @@ std::string MigrationService::describe_source_delay(const File& source, bool may
     return "its replicas are being updated after a failure";
   }
   return {};
+}
+
+// A paused client is neither silent nor disconnected for a lease, and the recall would evict it.
+Task<std::string> MigrationService::probe_writers(absl::btree_set<LayoutId> writer_ids) {
+  for (const LayoutId layout_id : writer_ids) {
+    const Layout* layout = find_value(term_.state.layouts, layout_id);
+    if (layout == nullptr) continue;
+    const ClientId client_id = layout->client_id;
+    if (const rpc::ChannelPointer channel = sessions_.find_channel(client_id)) {
+      pb::ListPendingWrites::Request request;
+      request.set_layout_id(layout_id);
+      const auto response = co_await channel->call<pb::ListPendingWrites>(
+          request, term_.options.lease / kProbeTimeoutsPerLease);
+      if (response || has_error(response, ErrorCode::kNoMatchingLayout)) continue;
+    }
+    co_return fmt::format("client {} writes it and does not answer", client_id);
+  }
+  co_return std::string();
 }
 
 std::string MigrationService::describe_target_delay(const File& target) const {
@@ -111,6 +131,7 @@ Task<Result<pb::ContinueMigration::Reply>> MigrationService::continue_migration(
   ClaimPointer claim;
   bool was_paused = false;
   bool is_rewrite_checked = false;
+  bool are_writers_probed = false;
   while (!caller.outcome) {
     CO_RETURN_IF_ERROR(sessions_.check_caller(caller));
     CO_ASSIGN_OR_RETURN(const Layout* layout,
@@ -137,6 +158,11 @@ Task<Result<pb::ContinueMigration::Reply>> MigrationService::continue_migration(
     if (!reply.delay_reason().empty()) co_return reply;
     if (get_losses(*source).has_loss() && !std::exchange(is_rewrite_checked, true)) {
       CO_RETURN_IF_ERROR(co_await rewrites_.clear_if_rewritten(source->id));
+      continue;
+    }
+    if (!source->writer_ids.empty() && !std::exchange(are_writers_probed, true)) {
+      reply.set_delay_reason(co_await probe_writers(source->writer_ids));
+      if (!reply.delay_reason().empty()) co_return reply;
       continue;
     }
     if (!claim) claim = std::make_unique<ConflictQueue::Claim>(conflict_queue_);

@@ -32,9 +32,10 @@ class MigrationService {
   };
 
   [[nodiscard]] bool is_cluster_busy() const;
-  // These two return an empty string if nothing prevents the end of the migration.
+  // These three return an empty string if nothing prevents the end of the migration.
   [[nodiscard]] std::string describe_source_delay(const File& source, bool may_recall) const;
   [[nodiscard]] std::string describe_target_delay(const File& target) const;
+  Task<std::string> probe_writers(absl::btree_set<LayoutId> writer_ids);
   void pause_writers(LayoutId layout_id, ClaimPointer claim);
   void finish_migration(const Caller& caller, const pb::ContinueMigration::Request& request,
                         FileId target_id);
