@@ -63,6 +63,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [quota-audit](quota-audit.md) | The metadata server measures changed files on the data servers | A modified client is charged within seconds and gets no further grant; nothing is added to a write or commit |
 | [capacity-model](capacity-model.md) | One lower bound for `df` and `fallocate`, with the worst disk for each replica | `df` showed up to 10% too much on unequal disks; `fallocate -l 1P` fails |
 | [acls](acls.md) | ACLs are part of the attributes, and the mode keeps the mask | The results of ext4 in random calls, with no added request to the metadata server |
+| [find-and-purge](find-and-purge.md) | A walk without state on the server; an upper bound for the last use of a file | `purge` keeps every file that may have been read, and a checkpoint pays nothing for access times |
 | [trash](trash.md) | Removed names are kept by path, outside the namespace | `rm -r` and a replacing rename can be undone, also by a user without a key |
 | [health](health.md) | The active server computes one verdict, and standbys report their progress through etcd | The command, the gauges and the alerts agree |
 

@@ -53,4 +53,12 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Dur
       ->default_str(target == 0s ? "" : fmt::format("{}s", convert_to_seconds(target)));
 }
 
+std::string check_nonempty(const std::string& path) {
+  return path.empty() ? "the path is empty" : "";
+}
+
+std::string check_not_months(const std::string& text) {
+  return text.ends_with('M') ? text + " is ambiguous; use m for minutes, or d for days" : "";
+}
+
 }  // namespace leasefs::cli

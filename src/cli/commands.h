@@ -18,6 +18,12 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& target,
                                  const std::string& description);
 
+// Validators, which return the error message or an empty string.
+// An unset shell variable must not select the root directory.
+std::string check_nonempty(const std::string& path);
+// Units ignore case, so "6M" would be 6 minutes.
+std::string check_not_months(const std::string& text);
+
 void add_cluster_commands(CLI::App& app);
 void add_keygen_command(CLI::App& app);
 void add_etcd_commands(CLI::App& app);
@@ -34,6 +40,7 @@ void add_operator_commands(CLI::App& app);
 void add_quota_commands(CLI::App& app);
 void add_qos_commands(CLI::App& app);
 void add_trash_commands(CLI::App& app);
+void add_find_commands(CLI::App& app);
 void add_lost_found_commands(CLI::App& app);
 void add_key_commands(CLI::App& app);
 void add_bench_commands(CLI::App& app);

@@ -67,6 +67,7 @@ void add_subcommands(CLI::App& app) {
   leasefs::cli::add_cluster_commands(app);
   leasefs::cli::add_file_commands(app);
   leasefs::cli::add_inspection_commands(app);
+  leasefs::cli::add_find_commands(app);
   leasefs::cli::add_top_command(app);
   leasefs::cli::add_striping_commands(app);
   leasefs::cli::add_migrate_command(app);

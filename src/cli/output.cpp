@@ -105,11 +105,13 @@ std::string format_time(int64_t unix_time_ns) {
                           absl::LocalTimeZone());
 }
 
+std::string format_as_json(const Json& result) {
+  return absl::StrReplaceAll(result.dump(-1, ' ', false, Json::error_handler_t::replace),
+                             get_high_control_escapes());
+}
+
 void print_result(const Json& result, bool is_json) {
-  if (!is_json) return print_text(format_as_text(result));
-  print_text(absl::StrReplaceAll(result.dump(-1, ' ', false, Json::error_handler_t::replace),
-                                 get_high_control_escapes()) +
-             "\n");
+  print_text(is_json ? format_as_json(result) + "\n" : format_as_text(result));
 }
 
 void print_text(std::string_view text) {

@@ -16,7 +16,8 @@ std::string escape_text(const std::string& text);
 // Renders an object as "key: value" lines, and arrays of objects as tables. Fields that end in
 // "_bytes" get a unit; control characters are escaped.
 std::string format_as_text(const Json& result);
-// With `is_json`, prints one line, in which U+FFFD replaces bytes that are not UTF-8.
+// Returns one line without its end, in which U+FFFD replaces bytes that are not UTF-8.
+std::string format_as_json(const Json& result);
 void print_result(const Json& result, bool is_json);
 // Writes `text` to standard output at once. Like print_result(), throws std::system_error if it
 // fails.

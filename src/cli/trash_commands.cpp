@@ -128,16 +128,6 @@ Status undelete_entries(ClusterConnection& cluster, const TrashOptions& argument
                     report.skipped_paths.front());
 }
 
-// An unset shell variable must not select the root directory.
-std::string check_nonempty(const std::string& path) {
-  return path.empty() ? "the path is empty" : "";
-}
-
-// Units ignore case, so the entries would expire after that many minutes.
-std::string check_not_months(const std::string& text) {
-  return text.ends_with('M') ? text + " is ambiguous; use m for minutes, or d for days" : "";
-}
-
 void add_id_option(const ClientCommand<TrashOptions>& target, const std::string& description) {
   target.command.add_option("--id", target.options.entry_id, description)
       ->check(CLI::PositiveNumber);

@@ -15,7 +15,8 @@ template <typename M>
 constexpr bool kMayInvalidateQuotaGrants =
     std::is_same_v<M, pb::Rename> || std::is_same_v<M, pb::Remove> ||
     std::is_same_v<M, pb::SetAttributes> || std::is_same_v<M, pb::SetQuota> ||
-    std::is_same_v<M, pb::Undelete> || std::is_same_v<M, pb::SetExtendedAttribute>;
+    std::is_same_v<M, pb::Undelete> || std::is_same_v<M, pb::SetExtendedAttribute> ||
+    std::is_same_v<M, pb::PurgeFiles>;
 
 // The commands that wait after their change. With Caller::outcome, their handlers only wait.
 template <typename M>
@@ -275,6 +276,8 @@ void ActiveService::add_handlers() {
   add_handler<pb::ListTrash>(kNewWorkWithoutLease, trash_, &TrashService::list_entries);
   add_handler<pb::Undelete>(kNewWorkWithoutLease, trash_, &TrashService::restore_entries);
   add_handler<pb::PurgeTrash>(kNewWorkWithoutLease, trash_, &TrashService::purge_entries);
+  add_handler<pb::FindEntries>(kNewWorkWithoutLease, find_, &FindService::find_entries);
+  add_handler<pb::PurgeFiles>(kNewWorkWithoutLease, find_, &FindService::purge_files);
   add_handler<pb::ListLostFiles>(kOperator, lost_found_, &LostFoundService::list_files);
   add_handler<pb::RecoverLostFile>(kOperator, lost_found_, &LostFoundService::recover_file);
   add_handler<pb::RemoveLostFile>(kOperator, lost_found_, &LostFoundService::remove_file);

@@ -5,6 +5,7 @@
 #include "metadata/activity/qos_service.h"
 #include "metadata/command_attributes.h"
 #include "metadata/command_order.h"
+#include "metadata/find/find_service.h"
 #include "metadata/inspection_attributes.h"
 #include "metadata/key_service.h"
 #include "metadata/layout/abort_flusher.h"
@@ -121,6 +122,7 @@ class ActiveService {
   CommitService commits_{term_, sessions_, servers_, encoder_, quota_grants_};
   QuotaService quotas_{term_, space_, quota_grants_};
   TrashService trash_{term_, directory_leases_, quota_grants_};
+  FindService find_{term_, grace_, directory_leases_};
   LostFoundService lost_found_{term_, directory_leases_};
   MigrationService migrations_{term_,           sessions_,         servers_,
                                conflict_queue_, directory_leases_, rewrites_};

@@ -38,6 +38,9 @@ Term::Term(Runtime& runtime, journal::Journal& journal, State& state,
   settings.set_longest_lease_ns(std::max(settings.longest_lease_ns(), options.lease.count()));
   settings.set_time_ceiling(get_ticket_horizon() + kCeilingStep.count());
   add_term_clock(settings, runtime, number, first_time_, start_time_);
+  if (settings.access_time_start_ns() == 0) {
+    settings.set_access_time_start_ns(runtime.get_wall_time_ns());
+  }
   if (settings.cluster_id() == 0) {
     settings.set_cluster_id(runtime.generate_random() | 1);
     settings.set_copy_bytes_per_second(kDefaultCopyBytesPerSecond);

@@ -1,6 +1,7 @@
 #include "client/session/deferred_opens.h"
 
 #include "client/session/open_file.h"
+#include "protocol/access_times.h"
 #include "protocol/deferred_opens.pb.h"
 #include "protocol/open_request.h"
 
@@ -197,14 +198,16 @@ void DeferredOpens::record_ticket(const Lease& lease, FileId file_id, const std:
       tickets_.size() >= kMaxTicketCount) {
     tickets_.clear();
   }
-  tickets_[file_id] = ticket;
+  tickets_[file_id] = {ticket, runtime_.get_time()};
 }
 
 Task<std::shared_ptr<File>> DeferredOpens::try_open(const pb::Open::Request& request,
                                                     OpenOptions options) {
   const FileId file_id = request.location().base_id();
   const auto may_defer = [&] {
-    return tickets_.contains(file_id) && ticket_client_id_ == session_.get_client_id() &&
+    return tickets_.contains(file_id) &&
+           runtime_.get_time() - tickets_.at(file_id).close_time < kMaxUnreportedOpenPeriod &&
+           ticket_client_id_ == session_.get_client_id() &&
            !session_.get_current_lease()->get_name_cache().is_restricted() &&
            !session_.find_file(file_id) && !session_.get_loss_reporter().has_pending_reports();
   };
@@ -219,7 +222,7 @@ Task<std::shared_ptr<File>> DeferredOpens::try_open(const pb::Open::Request& req
     co_return nullptr;
   }
   session_.get_name_leases().record_open();
-  later_request.set_previous_ticket(tickets_.at(file_id));
+  later_request.set_previous_ticket(tickets_.at(file_id).ticket);
   options.prefetched_layout_id = 0;
   co_return std::make_shared<DeferredFile>(
       *this, std::move(later_request), options,

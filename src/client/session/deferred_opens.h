@@ -32,6 +32,10 @@ class DeferredOpens {
 
  private:
   friend class DeferredFile;
+  struct ClosedLayout {
+    std::string ticket;
+    LocalTime close_time;
+  };
 
   [[nodiscard]] bool is_enabled() const;
   // Also completes the opens from before `open_time`.
@@ -41,7 +45,7 @@ class DeferredOpens {
   Runtime& runtime_;
   SessionState& session_;
   ClientId ticket_client_id_ = 0;
-  absl::flat_hash_map<FileId, std::string> tickets_;
+  absl::flat_hash_map<FileId, ClosedLayout> tickets_;
   std::map<uint64_t, DeferredFile*> files_;  // Those without a layout, by the number of their open.
   uint64_t open_count_ = 0;
   uint64_t request_count_ = 0;

@@ -1,5 +1,6 @@
 #include "metadata/layout/layout_service.h"
 
+#include "metadata/find/access_times.h"
 #include "metadata/layout/executable_guard.h"
 #include "metadata/layout/soft_layout_service.h"
 #include "metadata/migration/migration_target.h"
@@ -263,6 +264,7 @@ LayoutId LayoutService::write_layout(const Caller& caller, const pb::Open::Reque
     set_segment(*layout.add_segments(), kWholeFile, grant.iomode);
   }
   layout.set_is_only_writer(grant.is_only_writer);
+  if (layout.may_read()) add_access_time(record, term_, grant.file_id);
   sessions_.write_outcome(caller, std::move(record), layout_id,
                           is_repeatable(request) ? 0 : grant.file_id);
   return layout_id;

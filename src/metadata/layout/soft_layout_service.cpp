@@ -1,5 +1,6 @@
 #include "metadata/layout/soft_layout_service.h"
 
+#include "metadata/find/access_times.h"
 #include "protocol/open_request.h"
 #include "protocol/ticket.h"
 
@@ -45,6 +46,7 @@ const Layout* grant_soft_layout(Term& term, const Inode& inode, ClientId client_
       count_layouts(term, term.state.clients.at(client_id)) >= kMaxLayoutCount) {
     return nullptr;
   }
+  record_access_time(term, inode.get_id());
   return term.soft_layouts.create_layout(inode.get_id(), client_id);
 }
 

@@ -20,6 +20,11 @@ bool SoftLayouts::has_layout(FileId file_id, ClientId client_id) const {
          by_file_.lower_bound({file_id, client_id + 1, 0});
 }
 
+bool SoftLayouts::has_file_layout(FileId file_id) const {
+  const auto position = by_file_.lower_bound({file_id, 0, 0});
+  return position != by_file_.end() && std::get<0>(*position) == file_id;
+}
+
 std::vector<const Layout*> SoftLayouts::list_file_layouts(FileId file_id) const {
   std::vector<const Layout*> layouts;
   for (auto position = by_file_.lower_bound({file_id, 0, 0});
@@ -62,6 +67,7 @@ bool SoftLayouts::remove_layout(LayoutId id) {
   const auto client = by_client_.find(layout.client_id);
   client->second.erase(id);
   if (client->second.empty()) by_client_.erase(client);
+  if (removal_observer_) removal_observer_(layout.file_id, id);
   return true;
 }
 

@@ -1,6 +1,7 @@
 // The read-only layouts that have no journal record. See journal/soft-layouts.md.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "metadata/state/state.h"
@@ -17,6 +18,7 @@ class SoftLayouts {
   [[nodiscard]] const Layout* find_layout(LayoutId id) const { return find_value(layouts_, id); }
   [[nodiscard]] size_t count_client_layouts(ClientId client_id) const;
   [[nodiscard]] bool has_layout(FileId file_id, ClientId client_id) const;
+  [[nodiscard]] bool has_file_layout(FileId file_id) const;
   [[nodiscard]] std::vector<const Layout*> list_file_layouts(FileId file_id) const;
   [[nodiscard]] std::vector<const Layout*> list_client_layouts(ClientId client_id) const;
 
@@ -27,6 +29,10 @@ class SoftLayouts {
   bool remove_layout(LayoutId id);
   // Removes the layout, and adds its journaled form to `record`.
   void move_to_record(const Layout& layout, stored::Record& record);
+  // `observer` is called for each removed layout.
+  void set_removal_observer(std::function<void(FileId, LayoutId)> observer) {
+    removal_observer_ = std::move(observer);
+  }
 
  private:
   const uint64_t term_;
@@ -34,6 +40,7 @@ class SoftLayouts {
   std::map<LayoutId, Layout> layouts_;
   absl::btree_set<std::tuple<FileId, ClientId, LayoutId>> by_file_;
   absl::flat_hash_map<ClientId, absl::btree_set<LayoutId>> by_client_;
+  std::function<void(FileId, LayoutId)> removal_observer_;
 };
 
 }  // namespace leasefs::metadata

@@ -27,6 +27,7 @@ Result<pb::DeferOpens::Reply> CacheLeases::defer_opens(const Caller& caller,
     holder.deferral_number = request.number();
     holder.deferral_time = term_.runtime.get_time();
     holder.defers_opens = request.is_enabled() && !holder.is_restricted;
+    extend_deferral(holder);
   }
   const pb::RenewCache::Request& revocations = request.revocations();
   if (revocations.term() == term_.number) {
@@ -52,6 +53,7 @@ void CacheLeases::grant_lease(const Caller& caller, pb::CacheLease& lease) {
   const ClusterTime start_time = term_.get_time();
   const Duration duration = get_duration();
   holder.expiry = std::max(holder.expiry, term_.runtime.get_time() + duration);
+  extend_deferral(holder);
   encode_holder(caller.client_id, holder, lease);
   lease.set_duration_ns(duration.count());
   lease.set_expiry(start_time + duration.count());
@@ -114,6 +116,13 @@ void CacheLeases::remove_ended_clients() {
 
 Duration CacheLeases::get_duration() const {
   return std::min(kDuration, term_.get_leader_lease_end() - term_.runtime.get_time());
+}
+
+// A deferred open reads only under a cache lease.
+void CacheLeases::extend_deferral(const Holder& holder) {
+  if (!holder.defers_opens) return;
+  deferral_end_ =
+      std::max({deferral_end_.value_or(holder.expiry), holder.expiry, term_.runtime.get_time()});
 }
 
 void CacheLeases::start_generation(Holder& holder) {

@@ -38,6 +38,9 @@ class CacheLeases {
   // Returns once no client relies on anything that has been leased so far.
   Task<> end_all_leases();
   void remove_ended_clients();
+  // No deferred open has read its file after this time. Returns nothing if this term has permitted
+  // none.
+  [[nodiscard]] std::optional<LocalTime> get_deferral_end() const { return deferral_end_; }
 
  private:
   struct Holder {
@@ -56,6 +59,7 @@ class CacheLeases {
   // The client's opens of the files that those revocations have named have their layouts.
   void confirm_revocations(ClientId client_id, uint64_t generation, uint64_t count);
   void start_generation(Holder& holder);
+  void extend_deferral(const Holder& holder);
   void encode_holder(ClientId client_id, const Holder& holder, pb::CacheLease& lease) const;
   void acknowledge_revocations(ClientId client_id, uint64_t generation, uint64_t count);
 
@@ -63,6 +67,7 @@ class CacheLeases {
   Sessions& sessions_;
   Grace& grace_;
   uint64_t last_generation_ = 0;
+  std::optional<LocalTime> deferral_end_;
   absl::btree_map<ClientId, Holder> holders_;
 };
 

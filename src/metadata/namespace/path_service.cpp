@@ -26,10 +26,9 @@ Task<Result<pb::StatPath::Reply>> PathService::stat_path(const Caller& caller,
     co_return tl::unexpected(resolved.error());
   }
   const PendingChanges* changes = term_.find_pending_changes();
-  const bool is_durable =
-      changes != nullptr && std::ranges::all_of(steps, [&](const ResolvedPath& step) {
-        return changes->is_step_durable(step);
-      });
+  bool is_durable = changes != nullptr && std::ranges::all_of(steps, [&](const ResolvedPath& step) {
+                      return changes->is_step_durable(step);
+                    });
   pb::StatPath::Reply reply;
   for (const ResolvedPath& step : steps) {
     if (step.inode == nullptr) {
@@ -46,6 +45,9 @@ Task<Result<pb::StatPath::Reply>> PathService::stat_path(const Caller& caller,
       check_access(caller.credentials, *resolved->inode, R_OK)) {
     if (const Layout* layout = grant_soft_layout(term_, *resolved->inode, caller.client_id)) {
       encoder_.encode_layout(*layout, 0, *reply.mutable_layout());
+      reply.mutable_steps()->rbegin()->set_access_time_ns(
+          resolved->inode->attributes.access_time_ns());
+      is_durable = is_durable && changes->is_file_durable(layout->file_id);
     }
   }
   if (!is_durable) co_await term_.wait_until_durable();

@@ -124,6 +124,7 @@ Result<std::string> prepare_restored_state(const journal::Backup& backup,
   state.settings.set_time_ceiling(state.settings.time_ceiling() +
                                   gap_count * kRestoreTimeGap.count());
   extend_trash_retention(state, wall_time_ns);
+  state.settings.clear_access_time_start_ns();  // The reads since the backup are unknown.
   return serialize_snapshot(state);
 }
 

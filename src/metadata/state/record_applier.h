@@ -52,6 +52,7 @@ class RecordApplier {
   Status add_entry(const stored::Entry& entry);
   Status remove_entry(const stored::Entry& entry);
   Status set_extended_attribute(const stored::ExtendedAttribute& change);
+  Status update_access_time(FileId file_id);
   void update_change_time(Inode& inode) const;
   void update_modify_time(Inode& inode) const;
   Status delete_inode_if_unused(FileId file_id);

@@ -173,6 +173,8 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
       return create_inode(mutation.create_inode());
     case Kind::kSetAttributes:
       return set_attributes(mutation.set_attributes());
+    case Kind::kUpdateAccessTime:
+      return update_access_time(mutation.update_access_time());
     case Kind::kAddEntry:
       return add_entry(mutation.add_entry());
     case Kind::kRemoveEntry:

@@ -55,6 +55,9 @@ struct Inode {
   // Of any other inode: the number of its names, by directory.
   absl::btree_map<FileId, uint32_t> name_counts;
   absl::btree_map<std::string, std::string> extended_attributes;
+  // The active server's notes, which are neither journaled nor in snapshots; see AccessTimes.
+  mutable int64_t close_time_ns = 0;
+  mutable bool has_had_soft_layout = false;
 
   [[nodiscard]] FileId get_id() const { return attributes.file_id(); }
   [[nodiscard]] bool is_directory() const { return S_ISDIR(attributes.mode()); }

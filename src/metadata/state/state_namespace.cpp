@@ -149,6 +149,12 @@ Status RecordApplier::set_extended_attribute(const stored::ExtendedAttribute& ch
   return {};
 }
 
+Status RecordApplier::update_access_time(FileId file_id) {
+  ASSIGN_OR_RETURN(Inode * inode, get_inode(file_id));
+  if (record_.wall_time_ns() != 0) inode->attributes.set_access_time_ns(record_.wall_time_ns());
+  return {};
+}
+
 void RecordApplier::update_change_time(Inode& inode) const {
   if (record_.wall_time_ns() != 0) inode.attributes.set_change_time_ns(record_.wall_time_ns());
 }

@@ -1,5 +1,7 @@
 // What a client that caches names sees of other clients' changes, and whom it can delay.
 #include "metadata/namespace/directory_leases.h"
+#include "protocol/access_times.h"
+#include "protocol/find.pb.h"
 #include "simulation/scenarios/reader_fixture.h"
 #include "simulation/scenarios/uncached_call_counter.h"
 
@@ -90,6 +92,21 @@ class DirectoryLeaseScenario : public ReaderScenario {
     FilePointer file = open_by_id();
     EXPECT_EQ(get_status().layout_count(), 0);
     return file;
+  }
+  // Repeats the request while the leases are being revoked.
+  pb::PurgeFiles::Outcome purge_file(Duration min_age) {
+    pb::PurgeFiles::Request request;
+    request.mutable_filter()->set_name_pattern("file");
+    request.mutable_filter()->set_min_age_ns(min_age.count());
+    request.mutable_filter()->set_used_before_ns(INT64_MAX);
+    pb::PurgeFiles::Item& item = *request.add_items();
+    item.set_path(kFilePath);
+    item.set_file_id(run_task(start_stat(kFilePath, false)).value().steps(2).file_id());
+    while (true) {
+      const auto reply = run_task(cluster.call_as_operator<pb::PurgeFiles>(request)).value();
+      if (reply.outcomes(0) != pb::PurgeFiles::RETRY) return reply.outcomes(0);
+      simulator.run_for(20ms);
+    }
   }
   // Returns the count of the callbacks from now on.
   std::shared_ptr<size_t> count_revocations() {
@@ -389,6 +406,43 @@ TEST_F(DirectoryLeaseScenario, DeferredOpenOfAnUnreachableClientKeepsItsFileUnti
     simulator.run_for(5s);
     EXPECT_EQ(get_status().inode_count(), inode_count - 1);
   }
+}
+
+TEST_F(DirectoryLeaseScenario, PurgeKeepsAFileWithADeferredOpen) {
+  const FilePointer file = open_deferred();
+  EXPECT_EQ(purge_file(0s), pb::PurgeFiles::OPEN);
+}
+
+TEST_F(DirectoryLeaseScenario, PurgeWaitsForTheDeferredOpensOfAnUnreachableClient) {
+  const FilePointer file = open_deferred();
+  set_blocked_from_metadata_servers(reader->machine, true);
+  EXPECT_EQ(purge_file(0s), pb::PurgeFiles::AWAITS_CLIENTS);
+  set_blocked_from_metadata_servers(reader->machine, false);
+  simulator.run_for(20s);
+  EXPECT_EQ(purge_file(0s), pb::PurgeFiles::OPEN);
+}
+
+TEST_F(DirectoryLeaseScenario, PurgeKeepsAFileThatIsReadOnlyThroughDeferredOpens) {
+  const FilePointer first_file = open_deferred();
+  ASSERT_THAT(run_task(first_file->close()), is_ok());
+  const auto open_count = std::make_shared<size_t>();
+  cluster.get_monitor().observe_requests<pb::Open>(
+      [open_count](const auto&, const auto&) { ++*open_count; });
+  const auto read_repeatedly = [&](Duration duration) {
+    for (Duration elapsed = 0s; elapsed < duration; elapsed += 1500ms) {
+      simulator.run_for(1500ms);
+      const FilePointer file = open_by_id();
+      ASSERT_EQ(read_text(*file), "data");
+      ASSERT_THAT(run_task(file->close()), is_ok());
+    }
+  };
+  read_repeatedly(30s);
+  EXPECT_EQ(*open_count, 0);
+  EXPECT_EQ(purge_file(10s), pb::PurgeFiles::UNCERTAIN);
+  read_repeatedly(kMaxUnreportedOpenPeriod);
+  EXPECT_GT(*open_count, 0);
+  simulator.run_for(20s);
+  EXPECT_EQ(purge_file(10s), pb::PurgeFiles::REMOVED);
 }
 
 TEST_F(DirectoryLeaseScenario, RepeatedOpenNeedsOnlyProbesUntilTheFileChanges) {
