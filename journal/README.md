@@ -125,6 +125,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [compression](compression.md) | Blocks of 32 KiB, split into byte planes, with zstd 1; the server decides who decompresses | WRF output behind links stalls for 4.1 to 4.2 s, where incompressible data takes 8.2 to 8.5; halves the rate of a processor-bound strided read |
 | [compression-policy](compression-policy.md) | Compress only while deliveries are slow and the compression jobs outrun the links | On loopback a median of 4,674 MiB/s, where compressing always gives 2,540 to 2,710 |
 | [zero-copy-sends](zero-copy-sends.md) | Batches are spliced into sockets | 14% less CPU time on mounts, at the same rate |
+| [tls](tls.md) | TLS 1.3 after the challenge, with the signing key pinned and the proof bound to the exporter | No certificates to manage; costs 0.3 to 0.8 CPU-s per GB at each end |
 | [runtime](runtime.md) | One lock per process, system calls outside it | The simulator runs the production logic |
 | [combining-lock](combining-lock.md) | The holder of the lock runs the others' work | A stall of 1.5 s, from 2.1 |
 | [own-writes](own-writes.md) | The only writer keeps copies of its recent writes | Classic netCDF writes 49 to 99 MiB/s, from 10 to 12 |

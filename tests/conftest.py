@@ -15,6 +15,7 @@ from support.scheduling import DurationRecorder, LongestFirstScheduling, get_rec
 
 def pytest_addoption(parser):
     parser.addoption("--soak", action="store_true", help="run the long, full-size variants")
+    parser.addoption("--encryption", help="the value for the clusters whose tests set none")
     parser.addoption("--record-durations", type=Path, metavar="PATH",
                      help="write the durations to PATH, in the format of tests/durations.json")
     parser.addoption("--max-duration", type=int, metavar="SECONDS",
@@ -82,6 +83,8 @@ def start_cluster(work_directory, request):
     def start(**options):
         if options.get("is_partitionable") and not has_network_privileges():
             pytest.skip("partitions need root and network namespaces")
+        if encryption := request.config.getoption("--encryption"):
+            options.setdefault("encryption", encryption)
         cluster = Cluster(work_directory / f"cluster{len(clusters)}", **options)
         clusters.append(cluster)
         if not request.node.get_closest_marker("etcd_disk"):

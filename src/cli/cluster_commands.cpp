@@ -71,6 +71,14 @@ void add_shape_options(CLI::App& up, cluster::ClusterShape& shape) {
   };
   add_clock_trust_option(up, "--trust-clock", store_trust,
                          "For servers and clients; see data-server");
+  const auto store_encryption = [&shape](Encryption encryption) {
+    for (auto* settings :
+         {&shape.metadata_settings, &shape.data_settings, &shape.client_settings}) {
+      (*settings)["encryption"] = std::string(get_encryption_name(encryption));
+    }
+  };
+  add_encryption_option(up, "--encryption", store_encryption,
+                        "For all connections; none by default");
 }
 
 // Each server of a local cluster is a failure domain of its own.

@@ -28,6 +28,8 @@ class EtcdCommand {
                           kRequired);
     settings_.add_setting("data_dir", options_.directory, "Directory for the data", kRequired);
     settings_.add_setting("key_file", key_file_, "The cluster's server key", kRequired);
+    settings_.add_setting("encryption", options_.encryption,
+                          "The value of the metadata servers; etcd itself always uses TLS");
     settings_.add_setting("trust_clock", clock_trust_,
                           "Accepted on every node; etcd has no such checks");
     settings_.add_setting("program", options_.program,

@@ -30,7 +30,8 @@ class FinishRestoreCommand {
   Status finish_restore() {
     RETURN_IF_ERROR(store_.connect());
     RealRuntime& runtime = store_.get_runtime();
-    const auto network = rpc::create_tcp_network(runtime, store_.get_key());
+    const auto network =
+        rpc::create_tcp_network(runtime, store_.get_key(), store_.get_encryption());
     pb::FinishRestore::Request request;
     request.set_attempt_id(runtime.generate_random());
     request.mutable_abandoned_servers()->Add(abandoned_servers_.begin(), abandoned_servers_.end());

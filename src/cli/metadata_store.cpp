@@ -18,7 +18,7 @@ constexpr Duration kEtcdRetryDelay = 100ms;
 
 MetadataStore::MetadataStore(CLI::App& command) : settings_(command) {
   metadata_.add_to(settings_);
-  settings_.restrict_to({"etcd_endpoints", "key_file"});
+  settings_.restrict_to({"etcd_endpoints", "key_file", "encryption"});
 }
 
 Status MetadataStore::connect() {

@@ -24,6 +24,7 @@ class MetadataStore {
   etcd::EtcdClient& get_client() { return *client_; }
   etcd::Store& get_store() { return *store_; }
   [[nodiscard]] const rpc::Key& get_key() const { return key_; }
+  [[nodiscard]] Encryption get_encryption() const { return metadata_.server.encryption; }
 
  private:
   Settings settings_;

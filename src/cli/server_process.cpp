@@ -40,6 +40,9 @@ void ServerSettings::add_to(Settings& settings, uint64_t max_default_thread_coun
   settings.add_setting("metrics_address", metrics_address,
                        "IP:PORT on which to serve Prometheus metrics, without authentication");
   settings.add_setting("io_threads", io_thread_count, "Number of network threads");
+  settings.add_setting(
+      "encryption", encryption,
+      "Encryption of connections, by default none; the same on all servers and clients");
   settings.add_setting("trust_clock", clock_trust,
                        "Whether the machine's clock never stops, which saves a round trip per "
                        "read; auto, the default, means on physical machines");
@@ -67,7 +70,7 @@ Result<std::unique_ptr<ServerProcess>> ServerProcess::create(const ServerSetting
 ServerProcess::ServerProcess(const rpc::Key& key, const ServerSettings& settings)
     : key_(key),
       runtime_(settings.io_thread_count, settings.clock_trust),
-      network_(rpc::create_tcp_network(runtime_, key)) {}
+      network_(rpc::create_tcp_network(runtime_, key, settings.encryption)) {}
 
 ServerProcess::~ServerProcess() {
   runtime_.stop();

@@ -19,6 +19,7 @@ struct ServerSettings {
   std::string metrics_address;
   uint64_t io_thread_count = 0;
   ClockTrust clock_trust = ClockTrust::kAuto;
+  Encryption encryption = Encryption::kNone;
 
   // The default thread count is the number of usable cores, up to `max_default_thread_count`.
   void add_to(Settings& settings, uint64_t max_default_thread_count);

@@ -93,6 +93,24 @@ CLI::Option* Settings::add_flag(const std::string& name, ClockTrust& target,
       command_, name, [&target](ClockTrust trust) { target = trust; }, text);
 }
 
+CLI::Option* Settings::add_flag(const std::string& name, Encryption& target,
+                                const std::string& text) {
+  return add_encryption_option(
+      command_, name, [&target](Encryption encryption) { target = encryption; }, text);
+}
+
+CLI::Option* add_encryption_option(CLI::App& command, const std::string& name,
+                                   const std::function<void(Encryption)>& store_value,
+                                   const std::string& description) {
+  auto parse_text = [name, store_value](const std::string& text) {
+    const Result<Encryption> encryption = parse_encryption(text);
+    if (!encryption) throw CLI::ValidationError(name, encryption.error().message);
+    store_value(*encryption);
+  };
+  return command.add_option_function<std::string>(name, parse_text, description)
+      ->type_name("none|tls");
+}
+
 CLI::Option* add_clock_trust_option(CLI::App& command, const std::string& name,
                                     const std::function<void(ClockTrust)>& store_value,
                                     const std::string& description) {

@@ -50,6 +50,7 @@ class Settings {
   CLI::Option* add_flag(const std::string& name, uint64_t& target, const std::string& text);
   CLI::Option* add_flag(const std::string& name, Duration& target, const std::string& text);
   CLI::Option* add_flag(const std::string& name, ClockTrust& target, const std::string& text);
+  CLI::Option* add_flag(const std::string& name, Encryption& target, const std::string& text);
 
   template <typename T>
   void register_setting(const std::string& key, T& target, CLI::Option* flag, Presence presence) {
@@ -72,6 +73,10 @@ class Settings {
 CLI::Option* add_clock_trust_option(CLI::App& command, const std::string& name,
                                     const std::function<void(ClockTrust)>& store_value,
                                     const std::string& description);
+
+CLI::Option* add_encryption_option(CLI::App& command, const std::string& name,
+                                   const std::function<void(Encryption)>& store_value,
+                                   const std::string& description);
 
 // Fails with a message that names `key` unless `value` is within the inclusive limits.
 Status check_range(std::string_view key, uint64_t value, uint64_t minimum, uint64_t maximum);

@@ -81,6 +81,10 @@ Status ClusterDirectory::add_data_servers(const std::vector<Node>& nodes) {
   for (const Node& node : nodes) {
     if (fs::exists(node.get_config_path())) continue;
     ASSIGN_OR_RETURN(toml::table config, make_server_config(node, "data_settings"));
+    ASSIGN_OR_RETURN(const Encryption encryption, read_encryption());
+    config.erase("encryption");
+    if (encryption != Encryption::kNone)
+      config.insert("encryption", get_encryption_name(encryption));
     config.insert("data_dir", "data");
     config.insert("failure_domain", node.get_name());
     config.insert("metadata_servers", state_["metadata_servers"]);
@@ -116,6 +120,14 @@ Result<std::string> ClusterDirectory::get_listen_address(const Node& node) const
   }
   ASSIGN_OR_RETURN(toml::table config, read_table(node.get_config_path()));
   return config["listen_address"].value_or("");
+}
+
+Result<Encryption> ClusterDirectory::read_encryption() const {
+  const fs::path path = Node(path_, NodeKind::kMetadataServer, 0).get_config_path();
+  ASSIGN_OR_RETURN(const toml::table config, read_table(path));
+  return parse_encryption(config["encryption"].value_or("none")).map_error([&](const Error& error) {
+    return Error{error.code, fmt::format("{}: encryption: {}", path.string(), error.message)};
+  });
 }
 
 Status ClusterDirectory::load_state() {
@@ -164,11 +176,13 @@ Status ClusterDirectory::create_etcd_members() {
   }
   state_.insert("etcd_endpoints", endpoints);
   for (const Node& node : nodes) {
-    RETURN_IF_ERROR(
-        write_table(node.get_config_path(), toml::table{{"name", node.get_name()},
-                                                        {"members", members},
-                                                        {"data_dir", "data"},
-                                                        {"key_file", "../server.key"}}));
+    toml::table config{{"name", node.get_name()},
+                       {"members", members},
+                       {"data_dir", "data"},
+                       {"key_file", "../server.key"}};
+    if (const auto encryption = state_["metadata_settings"]["encryption"])
+      config.insert("encryption", encryption);
+    RETURN_IF_ERROR(write_table(node.get_config_path(), config));
     RETURN_IF_ERROR(etcd::initialize_directory(node.get_data_path()));
   }
   return {};

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cluster/node.h"
+#include "common/encryption.h"
 
 namespace leasefs::cluster {
 
@@ -42,6 +43,8 @@ class ClusterDirectory {
   [[nodiscard]] std::vector<std::string> get_metadata_addresses() const;
   // For an etcd member, its client address.
   [[nodiscard]] Result<std::string> get_listen_address(const Node& node) const;
+  // From the configuration of mds0, which the user may have changed since the creation.
+  [[nodiscard]] Result<Encryption> read_encryption() const;
 
  private:
   explicit ClusterDirectory(const std::filesystem::path& path)

@@ -84,8 +84,8 @@ Status stop_nodes(const std::vector<Node>& nodes) {
 // Asks the active metadata server about the data servers.
 class StatusClient {
  public:
-  StatusClient(const rpc::Key& key, std::vector<std::string> addresses)
-      : network_(rpc::create_tcp_network(runtime_, key)) {
+  StatusClient(const rpc::Key& key, Encryption encryption, std::vector<std::string> addresses)
+      : network_(rpc::create_tcp_network(runtime_, key, encryption)) {
     runtime_.run_locked([&] {
       link_.emplace(runtime_, *network_, rpc::MetadataLink::Options{std::move(addresses)});
     });
@@ -117,7 +117,8 @@ class StatusClient {
 Status wait_until_registered(const ClusterDirectory& cluster, const std::vector<Node>& nodes,
                              Duration timeout) {
   ASSIGN_OR_RETURN(rpc::Key key, rpc::load_key(cluster.get_path() / "operator.key"));
-  StatusClient client(key, cluster.get_metadata_addresses());
+  ASSIGN_OR_RETURN(const Encryption encryption, cluster.read_encryption());
+  StatusClient client(key, encryption, cluster.get_metadata_addresses());
   return wait_until_ready(timeout, [&]() -> Status {
     RETURN_IF_ERROR(check_all_running(nodes));
     return client.check_registered(nodes);

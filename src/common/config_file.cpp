@@ -99,6 +99,12 @@ void ConfigFile::read_value(std::string_view key, ClockTrust& target) {
   });
 }
 
+void ConfigFile::read_value(std::string_view key, Encryption& target) {
+  state_->read_key(key, target, [](const toml::node& node) {
+    return get_exact_value<std::string>(node, R"("none" or "tls")").and_then(parse_encryption);
+  });
+}
+
 void ConfigFile::read_value(std::string_view key, std::filesystem::path& target) {
   state_->read_key(key, target, [&](const toml::node& node) { return state_->get_path(node); });
 }

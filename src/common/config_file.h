@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "common/encryption.h"
 #include "common/machine_clock.h"
 #include "common/units.h"
 
@@ -21,6 +22,7 @@ class ConfigFile {
   void read_value(std::string_view key, Duration& target);
   // Accepts a boolean, or a string for parse_clock_trust().
   void read_value(std::string_view key, ClockTrust& target);
+  void read_value(std::string_view key, Encryption& target);
   // A relative path is resolved against the directory of the file.
   void read_value(std::string_view key, std::filesystem::path& target);
   // Accepts one path or an array of them.

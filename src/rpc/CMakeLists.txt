@@ -1,1 +1,3 @@
-leasefs_add_component(rpc leasefs_protocol PkgConfig::sodium)
+find_package(OpenSSL REQUIRED)
+
+leasefs_add_component(rpc leasefs_protocol PkgConfig::sodium OpenSSL::SSL)

@@ -12,6 +12,9 @@
 namespace leasefs::rpc {
 namespace {
 
+// Stays in the cache until it is sent, and bounds the memory of a connection with a full socket.
+constexpr size_t kCiphertextBatchSize = 128 * kKiB;
+
 // Returns the number of bytes sent, or a negated error number.
 ssize_t send_vectors(int socket, std::span<iovec> vectors, bool has_more) {
   const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
@@ -99,8 +102,8 @@ void FrameWriter::set_frames(std::vector<Frame>&& frames) {
     add_vector(frame.part_sizes.data(), encode_part_sizes(frame).size(), false);
     const size_t min_part_size = frame.part_sizes.empty() ? get_total_size(frame.payload)
                                                           : std::ranges::min(frame.part_sizes);
-    const bool is_spliced = frame.kind == FrameKind::kRequest && min_part_size >= kMinSplicedSize &&
-                            can_splice() &&
+    const bool is_spliced = tls_ == nullptr && frame.kind == FrameKind::kRequest &&
+                            min_part_size >= kMinSplicedSize && can_splice() &&
                             spliced_payloads_.emplace(frame.call_id, frame.payload).second;
     for (const Buffer& buffer : frame.payload) add_vector(buffer.data(), buffer.size(), is_spliced);
   }
@@ -113,7 +116,39 @@ void FrameWriter::add_vector(void* data, size_t size, bool is_spliced) {
   ranges_.back() = {vectors_.size(), is_spliced};
 }
 
+Result<bool> FrameWriter::send_ciphertext(int socket, std::string& ciphertext, bool has_more) {
+  iovec vector{ciphertext.data(), ciphertext.size()};
+  const ssize_t result = send_vectors(socket, {&vector, 1}, has_more);
+  if (result < 0 && result != -EAGAIN) {
+    return make_system_error(static_cast<int>(-result), "cannot send");
+  }
+  ciphertext.substr(std::max<ssize_t>(result, 0)).swap(unsent_ciphertext_);
+  return unsent_ciphertext_.empty();
+}
+
+Result<bool> FrameWriter::write_encrypted_frames(int socket) {
+  thread_local std::string batch;
+  while (!unsent_ciphertext_.empty() || vector_index_ < vectors_.size()) {
+    const bool is_new_batch = unsent_ciphertext_.empty();
+    if (is_new_batch) {
+      batch.clear();
+      const std::span vectors = std::span(vectors_).subspan(vector_index_);
+      ASSIGN_OR_RETURN(const size_t size,
+                       tls_->encrypt_vectors(vectors, kCiphertextBatchSize, batch));
+      written_bytes_ += size;
+      vector_index_ += advance_vectors(vectors, size);
+    }
+    ASSIGN_OR_RETURN(const bool is_sent,
+                     send_ciphertext(socket, is_new_batch ? batch : unsent_ciphertext_,
+                                     vector_index_ < vectors_.size()));
+    if (!is_sent) return false;
+  }
+  frames_.clear();
+  return true;
+}
+
 Result<bool> FrameWriter::write_frames(int socket) {
+  if (tls_ != nullptr) return write_encrypted_frames(socket);
   thread_local SplicePipe pipe;
   while (vector_index_ < vectors_.size()) {
     if (vector_index_ == ranges_[range_index_].end_index) ++range_index_;

@@ -10,6 +10,8 @@ namespace {
 
 constexpr Magic kMagic = {'l', 'e', 'a', 's', 'e', 'f', 's', '0' + kProtocolVersion};
 
+constexpr size_t kEncryptionMismatchIndex = sizeof(Magic);  // In the nonce of a refusal.
+
 struct Transcript {
   Hello hello;
   Secret server_nonce;
@@ -51,10 +53,19 @@ Magic get_server_magic(const Challenge& refusal) {
   return magic == Magic{} ? Magic{'l', 'e', 'a', 's', 'e', 'f', 's', '1'} : magic;
 }
 
+tl::unexpected<Error> make_encryption_mismatch_error(Encryption own_encryption) {
+  const Encryption peer_encryption =
+      own_encryption == Encryption::kNone ? Encryption::kTls : Encryption::kNone;
+  return make_error(ErrorCode::kUnauthenticated,
+                    "the peer has encryption = \"{}\", and this program has encryption = \"{}\"; "
+                    "all servers and clients must have the same value",
+                    get_encryption_name(peer_encryption), get_encryption_name(own_encryption));
+}
+
 }  // namespace
 
-Hello create_hello(const Key& key) {
-  Hello hello{kMagic, static_cast<uint16_t>(key.role),
+Hello create_hello(const Key& key, Encryption encryption) {
+  Hello hello{kMagic, static_cast<uint8_t>(key.role), encryption,
               static_cast<uint16_t>(key.serial * 2 + (key.user_id ? 1 : 0)),
               key.user_id.value_or(0)};
   randombytes_buf(hello.nonce.data(), hello.nonce.size());
@@ -65,6 +76,9 @@ Hello create_hello(const Key& key) {
 Result<Proof> answer_challenge(const Key& key, const Hello& hello, const Challenge& challenge) {
   if (challenge.is_accepted != 1) {
     RETURN_IF_ERROR(check_protocol_version(get_server_magic(challenge)));
+    if (challenge.nonce[kEncryptionMismatchIndex] == 1) {
+      return make_encryption_mismatch_error(hello.encryption);
+    }
     return make_error(ErrorCode::kUnauthenticated,
                       "authentication failed: the server refused the key");
   }
@@ -77,8 +91,16 @@ Result<Proof> answer_challenge(const Key& key, const Hello& hello, const Challen
   return compute_mac(key, transcript, sizeof(transcript));
 }
 
-Authenticator::Authenticator(const Key& server_key)
-    : server_key_(server_key), signing_keys_(derive_signing_keys(server_key)) {}
+Proof bind_proof(const Proof& proof, const Secret& channel_binding) {
+  Proof bound_proof;
+  crypto_auth(bound_proof.data(), channel_binding.data(), channel_binding.size(), proof.data());
+  return bound_proof;
+}
+
+Authenticator::Authenticator(const Key& server_key, Encryption encryption)
+    : server_key_(server_key),
+      encryption_(encryption),
+      signing_keys_(derive_signing_keys(server_key)) {}
 
 Key Authenticator::derive_claimed_key(const Hello& hello) const {
   return derive_key(server_key_, static_cast<Role>(hello.role),
@@ -86,12 +108,18 @@ Key Authenticator::derive_claimed_key(const Hello& hello) const {
                     hello.key_variant / 2);
 }
 
+bool Authenticator::has_valid_mac(const Hello& hello) const {
+  return hello.magic == kMagic && hello.role >= static_cast<uint8_t>(Role::kClient) &&
+         hello.role <= static_cast<uint8_t>(Role::kServer) &&
+         compare_secrets(hello.mac, compute_hello_mac(derive_claimed_key(hello), hello));
+}
+
 Challenge Authenticator::create_challenge(const Hello& hello) const {
-  if (hello.magic != kMagic || hello.role < static_cast<uint16_t>(Role::kClient) ||
-      hello.role > static_cast<uint16_t>(Role::kServer) ||
-      !compare_secrets(hello.mac, compute_hello_mac(derive_claimed_key(hello), hello))) {
+  if (const bool is_authentic = has_valid_mac(hello);
+      !is_authentic || hello.encryption != encryption_) {
     Challenge refusal;
     std::memcpy(refusal.nonce.data(), kMagic.data(), kMagic.size());
+    refusal.nonce[kEncryptionMismatchIndex] = is_authentic ? 1 : 0;
     return refusal;
   }
   Challenge challenge{.is_accepted = 1};
@@ -103,13 +131,18 @@ Challenge Authenticator::create_challenge(const Hello& hello) const {
 }
 
 Result<Peer> Authenticator::verify_proof(const Hello& hello, const Challenge& challenge,
-                                         const Proof& proof) const {
+                                         const Proof& proof, const Secret& channel_binding) const {
   RETURN_IF_ERROR(check_protocol_version(hello.magic));
   if (challenge.is_accepted == 1) {
     const Key key = derive_claimed_key(hello);
-    if (compare_secrets(proof, compute_mac(key, {hello, challenge.nonce}, sizeof(Transcript)))) {
+    Proof expected_proof = compute_mac(key, {hello, challenge.nonce}, sizeof(Transcript));
+    if (encryption_ == Encryption::kTls)
+      expected_proof = bind_proof(expected_proof, channel_binding);
+    if (compare_secrets(proof, expected_proof)) {
       return Peer{.role = key.role, .user_id = key.user_id, .key_serial = key.serial};
     }
+  } else if (challenge.nonce[kEncryptionMismatchIndex] == 1) {
+    return make_encryption_mismatch_error(encryption_);
   }
   return make_error(ErrorCode::kUnauthenticated, "authentication failed: wrong key");
 }

@@ -51,10 +51,14 @@ Secret derive_secret(const Key& server_key, std::string_view purpose) {
   return secret;
 }
 
+Secret derive_signing_seed(const Key& server_key) {
+  return derive_secret(server_key, "signing");
+}
+
 SigningKeys derive_signing_keys(const Key& server_key) {
   SigningKeys keys;
   crypto_sign_seed_keypair(keys.public_key.data(), keys.private_key.data(),
-                           derive_secret(server_key, "signing").data());
+                           derive_signing_seed(server_key).data());
   return keys;
 }
 

@@ -30,6 +30,7 @@ struct SigningKeys {
   Secret public_key{};
   std::array<unsigned char, 64> private_key{};
 };
+Secret derive_signing_seed(const Key& server_key);
 SigningKeys derive_signing_keys(const Key& server_key);
 
 // Creates `path` with mode 0600. Fails with kExists rather than replace a key.

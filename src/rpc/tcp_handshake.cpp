@@ -14,6 +14,7 @@ namespace {
 using asio::ip::tcp;
 
 constexpr Duration kHandshakeTimeout = 10s;
+constexpr size_t kTlsHandshakeReadSize = 2 * kKiB;
 
 template <typename Message>
 asio::mutable_buffer get_message_bytes(Message& message) {
@@ -22,8 +23,11 @@ asio::mutable_buffer get_message_bytes(Message& message) {
 
 }  // namespace
 
-TcpHandshake::TcpHandshake(tcp::socket socket, EndCallback on_end)
-    : socket_(std::move(socket)), timer_(socket_.get_executor()), on_end_(std::move(on_end)) {}
+TcpHandshake::TcpHandshake(tcp::socket socket, TlsContext* tls_context, EndCallback on_end)
+    : socket_(std::move(socket)),
+      timer_(socket_.get_executor()),
+      on_end_(std::move(on_end)),
+      tls_context_(tls_context) {}
 
 template <typename Next>
 auto TcpHandshake::continue_with(Next next) {
@@ -78,7 +82,7 @@ void TcpHandshake::connect_to_endpoint(const tcp::resolver::results_type::iterat
 }
 
 void TcpHandshake::send_hello() {
-  hello_ = create_hello(*key_);
+  hello_ = create_hello(*key_, tls_context_ != nullptr ? Encryption::kTls : Encryption::kNone);
   asio::async_write(socket_, get_message_bytes(hello_), continue_with([this](size_t /*size*/) {
                       asio::async_read(socket_, get_message_bytes(challenge_),
                                        continue_with(&TcpHandshake::send_proof));
@@ -89,6 +93,7 @@ void TcpHandshake::send_proof() {
   const Result<Proof> proof = answer_challenge(*key_, hello_, challenge_);
   if (!proof) return report_failure(proof.error());
   proof_ = *proof;
+  if (tls_context_ != nullptr) return start_tls(TlsSession::Side::kClient);
   asio::async_write(socket_, get_message_bytes(proof_),
                     continue_with(&TcpHandshake::report_success));
 }
@@ -105,15 +110,18 @@ void TcpHandshake::start_as_server(const Authenticator& authenticator) {
 
 void TcpHandshake::send_challenge() {
   challenge_ = authenticator_->create_challenge(hello_);
-  asio::async_write(socket_, get_message_bytes(challenge_), continue_with([this](size_t /*size*/) {
-                      if (challenge_.is_accepted == 0) return accept_proof();
-                      asio::async_read(socket_, get_message_bytes(proof_),
-                                       continue_with(&TcpHandshake::accept_proof));
-                    }));
+  asio::async_write(socket_, get_message_bytes(challenge_),
+                    continue_with(&TcpHandshake::receive_proof));
+}
+
+void TcpHandshake::receive_proof() {
+  if (challenge_.is_accepted == 0) return accept_proof();
+  if (tls_context_ != nullptr) return start_tls(TlsSession::Side::kServer);
+  asio::async_read(socket_, get_message_bytes(proof_), continue_with(&TcpHandshake::accept_proof));
 }
 
 void TcpHandshake::accept_proof() {
-  Result<Peer> peer = authenticator_->verify_proof(hello_, challenge_, proof_);
+  Result<Peer> peer = authenticator_->verify_proof(hello_, challenge_, proof_, channel_binding_);
   if (!peer) {
     spdlog::warn("refused the connection from {}: {}", peer_.address, peer.error().message);
     return report_failure(peer.error());
@@ -121,6 +129,57 @@ void TcpHandshake::accept_proof() {
   peer->address = peer_.address;
   peer_ = std::move(*peer);
   report_success();
+}
+
+void TcpHandshake::start_tls(TlsSession::Side side) {
+  Result<std::unique_ptr<TlsSession>> session = TlsSession::create(*tls_context_, side);
+  if (!session) return report_failure(session.error());
+  tls_ = std::move(*session);
+  tls_input_.resize(kTlsHandshakeReadSize);
+  advance_tls();
+}
+
+void TcpHandshake::advance_tls() {
+  tls_output_.clear();
+  const Result<bool> is_complete = process_tls_input();
+  if (!is_complete) {
+    if (authenticator_ != nullptr) {
+      spdlog::warn("refused the connection from {}: {}", peer_.address,
+                   is_complete.error().message);
+    }
+    return report_failure(is_complete.error());
+  }
+  tls_->retain_input();
+  auto next = &TcpHandshake::receive_tls_input;
+  if (*is_complete) {
+    next = authenticator_ != nullptr ? &TcpHandshake::accept_proof : &TcpHandshake::report_success;
+  }
+  asio::async_write(socket_, asio::buffer(tls_output_), continue_with(next));
+}
+
+Result<bool> TcpHandshake::process_tls_input() {
+  ASSIGN_OR_RETURN(const bool is_established, tls_->advance_handshake(tls_output_));
+  if (!is_established) return false;
+  ASSIGN_OR_RETURN(channel_binding_, tls_->export_channel_binding());
+  if (authenticator_ == nullptr) {
+    proof_ = bind_proof(proof_, channel_binding_);
+    const iovec vector{proof_.data(), proof_.size()};
+    RETURN_IF_ERROR(tls_->encrypt_vectors({&vector, 1}, SIZE_MAX, tls_output_));
+    return true;
+  }
+  const std::span<char> missing_bytes =
+      std::span(reinterpret_cast<char*>(proof_.data()), proof_.size())
+          .subspan(received_proof_size_);
+  ASSIGN_OR_RETURN(const size_t size, tls_->decrypt_input({&missing_bytes, 1}));
+  received_proof_size_ += size;
+  return received_proof_size_ == proof_.size();
+}
+
+void TcpHandshake::receive_tls_input() {
+  socket_.async_read_some(asio::buffer(tls_input_), continue_with([this](size_t size) {
+                            tls_->set_input({tls_input_.data(), size});
+                            advance_tls();
+                          }));
 }
 
 void TcpHandshake::start_timer(const char* activity) {
@@ -134,7 +193,8 @@ void TcpHandshake::start_timer(const char* activity) {
 
 void TcpHandshake::report_success() {
   timer_.cancel();
-  std::exchange(on_end_, nullptr)(AuthenticatedSocket{std::move(socket_), std::move(peer_)});
+  std::exchange(
+      on_end_, nullptr)(AuthenticatedSocket{std::move(socket_), std::move(peer_), std::move(tls_)});
 }
 
 void TcpHandshake::report_failure(Error error) {

@@ -1,16 +1,18 @@
-// Establishes one TCP connection: name resolution, connect, and the messages of handshake.h.
+// Establishes one TCP connection: name resolution, connect, the messages of handshake.h, and TLS.
 #pragma once
 
 #include <asio/ip/tcp.hpp>
 #include <asio/steady_timer.hpp>
 
 #include "rpc/handshake.h"
+#include "rpc/tls_session.h"
 
 namespace leasefs::rpc {
 
 struct AuthenticatedSocket {
   asio::ip::tcp::socket socket;
   Peer peer;
+  std::unique_ptr<TlsSession> tls;  // Null without TLS. It may hold the first frames.
 };
 
 // Use it only on the I/O thread of its socket. It keeps itself alive until it has ended.
@@ -19,9 +21,10 @@ class TcpHandshake : public std::enable_shared_from_this<TcpHandshake> {
   // Is invoked once, unless the handshake is cancelled.
   using EndCallback = std::function<void(Result<AuthenticatedSocket>)>;
 
-  TcpHandshake(asio::ip::tcp::socket socket, EndCallback on_end);
+  // `tls_context` is null without TLS.
+  TcpHandshake(asio::ip::tcp::socket socket, TlsContext* tls_context, EndCallback on_end);
 
-  // `key` and `authenticator` must stay valid as long as `on_end` exists.
+  // `tls_context`, `key` and `authenticator` must stay valid as long as `on_end` exists.
   void start_as_client(const Key& key, const std::string& address);
   void start_as_server(const Authenticator& authenticator);
   void cancel();
@@ -35,7 +38,13 @@ class TcpHandshake : public std::enable_shared_from_this<TcpHandshake> {
   void send_hello();
   void send_proof();
   void send_challenge();
+  void receive_proof();
   void accept_proof();
+  void start_tls(TlsSession::Side side);
+  void advance_tls();
+  // Returns true once the proof has been encrypted or decrypted.
+  Result<bool> process_tls_input();
+  void receive_tls_input();
   void start_timer(const char* activity);
   void report_success();
   void report_failure(Error error);
@@ -49,6 +58,13 @@ class TcpHandshake : public std::enable_shared_from_this<TcpHandshake> {
   Hello hello_;
   Challenge challenge_;
   Proof proof_{};
+
+  TlsContext* tls_context_;
+  std::unique_ptr<TlsSession> tls_;
+  std::string tls_input_;
+  std::string tls_output_;
+  Secret channel_binding_{};
+  size_t received_proof_size_ = 0;
 };
 
 }  // namespace leasefs::rpc

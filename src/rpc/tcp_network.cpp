@@ -66,7 +66,7 @@ void start_accepted_stream(const std::shared_ptr<const TcpEnvironment>& environm
     }
   }
   std::make_shared<TcpStream>(environment, std::move(accepted.socket))
-      ->start_as_server(std::move(accepted.peer),
+      ->start_as_server(std::move(accepted.peer), std::move(accepted.tls),
                         [weak_on_accept](std::shared_ptr<TcpStream> stream) {
                           auto connection = std::make_unique<TcpConnection>(std::move(stream));
                           if (const auto on_accept = weak_on_accept.lock())
@@ -130,8 +130,9 @@ class AcceptLoop : public std::enable_shared_from_this<AcceptLoop> {
   void authenticate_socket(tcp::socket socket) {
     const auto executor = socket.get_executor();
     const auto handshake = std::make_shared<TcpHandshake>(
-        std::move(socket), [environment = environment_,
-                            on_accept = weak_on_accept_](Result<AuthenticatedSocket> result) {
+        std::move(socket), environment_->tls_context.get(),
+        [environment = environment_,
+         on_accept = weak_on_accept_](Result<AuthenticatedSocket> result) {
           if (result) start_accepted_stream(environment, std::move(*result), on_accept);
         });
     asio::post(executor, [handshake, &authenticator = *environment_->authenticator] {
@@ -238,13 +239,14 @@ class TcpNetwork final : public Network {
 }  // namespace
 
 std::unique_ptr<Network> create_tcp_network(RealRuntime& runtime, const Key& key,
-                                            uint64_t receive_budget_bytes) {
+                                            Encryption encryption, uint64_t receive_budget_bytes) {
   LEASEFS_CHECK(sodium_init() >= 0);
   TcpEnvironment environment{
       .runtime = runtime,
       .key = key,
       .receive_budget = std::make_shared<ReceiveBudget>(receive_budget_bytes)};
-  if (key.role == Role::kServer) environment.authenticator.emplace(key);
+  if (key.role == Role::kServer) environment.authenticator.emplace(key, encryption);
+  if (encryption == Encryption::kTls) environment.tls_context = std::make_unique<TlsContext>(key);
   return std::make_unique<TcpNetwork>(std::move(environment));
 }
 

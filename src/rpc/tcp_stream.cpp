@@ -19,6 +19,7 @@ using asio::ip::tcp;
 constexpr Duration kStallTimeout = 10s;
 // A peer that sends requests and does not read the replies is disconnected at this backlog.
 constexpr size_t kMaxQueuedReplyBytes = 512 * kMiB;
+constexpr size_t kCiphertextReadAheadSize = TlsSession::kMaxRecordPlaintextSize + kKiB;
 
 }  // namespace
 
@@ -55,9 +56,11 @@ void TcpStream::start_as_client(const std::string& address, bool has_arrival_tim
   peer_ = {.role = Role::kServer, .address = address};
   post_to_io_thread([this] {
     const auto handshake = std::make_shared<TcpHandshake>(
-        tcp::socket(io_context_), [self = shared_from_this()](Result<AuthenticatedSocket> result) {
+        tcp::socket(io_context_), environment_->tls_context.get(),
+        [self = shared_from_this()](Result<AuthenticatedSocket> result) {
           if (!result) return self->close_with_error(result.error().code, result.error().message);
           self->socket_ = std::move(result->socket);
+          self->tls_ = std::move(result->tls);
           self->start_transfer();
         });
     handshake_ = handshake;
@@ -65,9 +68,10 @@ void TcpStream::start_as_client(const std::string& address, bool has_arrival_tim
   });
 }
 
-void TcpStream::start_as_server(Peer peer,
+void TcpStream::start_as_server(Peer peer, std::unique_ptr<TlsSession> tls,
                                 std::function<void(std::shared_ptr<TcpStream>)> on_start) {
   peer_ = std::move(peer);
+  tls_ = std::move(tls);
   peer_.is_local = has_local_peer(socket_);
   has_arrival_times_ = environment_->has_accepted_arrival_times;
   asio::dispatch(io_context_, [self = shared_from_this(), on_start = std::move(on_start)] {
@@ -87,8 +91,9 @@ void TcpStream::start_transfer() {
     set_socket_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
     last_read_clocks_ = read_clocks();
   }
+  if (tls_) writer_.enable_tls(*tls_);
   receive_bytes();
-  flush_frames();
+  if (!is_closed_) flush_frames();
 }
 
 void TcpStream::watch_for_stall() {
@@ -112,31 +117,77 @@ ClockReading TcpStream::read_clocks() const {
 }
 
 // Asio's reads do not return control messages.
-void TcpStream::receive_timestamped_bytes() {
-  absl::InlinedVector<iovec, 2> vectors;
-  for (const std::span<char> buffer : decoder_.get_receive_buffers()) {
-    vectors.push_back({buffer.data(), buffer.size()});
-  }
+std::optional<size_t> TcpStream::read_socket(std::span<iovec> vectors,
+                                             std::optional<LocalTime>& arrival_time) {
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
   msghdr message{.msg_iov = vectors.data(),
                  .msg_iovlen = vectors.size(),
                  .msg_control = control.data(),
                  .msg_controllen = control.size()};
   const ssize_t size = recvmsg(socket_.native_handle(), &message, MSG_DONTWAIT);
-  if (size < 0 && (errno == EAGAIN || errno == EINTR)) return receive_bytes();
+  if (size < 0 && (errno == EAGAIN || errno == EINTR)) return 0;
   if (size <= 0) {
     const std::error_code error =
         size == 0 ? asio::error::eof : std::error_code(errno, std::system_category());
-    return close_with_error(ErrorCode::kDisconnected, error.message());
+    close_with_error(ErrorCode::kDisconnected, error.message());
+    return std::nullopt;
   }
+  if (!has_arrival_times_) return size;
   const ClockReading previous = std::exchange(last_read_clocks_, read_clocks());
   timespec timestamp{};
   if (const cmsghdr* header = CMSG_FIRSTHDR(&message);
       header != nullptr && header->cmsg_type == SCM_TIMESTAMPNS) {
     std::memcpy(&timestamp, CMSG_DATA(header), sizeof(timestamp));
   }
-  decode_frames(size, convert_arrival_time(timestamp.tv_sec * 1'000'000'000 + timestamp.tv_nsec,
-                                           previous, last_read_clocks_));
+  arrival_time = convert_arrival_time(timestamp.tv_sec * 1'000'000'000 + timestamp.tv_nsec,
+                                      previous, last_read_clocks_);
+  return size;
+}
+
+void TcpStream::receive_timestamped_bytes() {
+  absl::InlinedVector<iovec, 2> vectors;
+  for (const std::span<char> buffer : decoder_.get_receive_buffers()) {
+    vectors.push_back({buffer.data(), buffer.size()});
+  }
+  std::optional<LocalTime> arrival_time;
+  const std::optional<size_t> size = read_socket(vectors, arrival_time);
+  if (!size) return;
+  if (*size == 0) return receive_bytes();
+  decode_frames(*size, arrival_time);
+}
+
+// Reads about one record beyond the present payload, which is all that a paused stream retains.
+void TcpStream::receive_ciphertext() {
+  thread_local std::vector<char> ciphertext;
+  const size_t capacity = decoder_.get_expected_size() + kCiphertextReadAheadSize;
+  if (ciphertext.size() < capacity) ciphertext.resize(capacity);
+  iovec vector{ciphertext.data(), capacity};
+  std::optional<LocalTime> arrival_time;
+  const std::optional<size_t> size = read_socket({&vector, 1}, arrival_time);
+  if (!size) return;
+  has_progressed_ = has_progressed_ || *size > 0;
+  is_drained_ = *size < capacity;
+  tls_->set_input({ciphertext.data(), *size});
+  decrypt_frames(arrival_time);
+}
+
+void TcpStream::decrypt_frames(std::optional<LocalTime> arrival_time) {
+  while (true) {
+    const Result<size_t> size = tls_->decrypt_input(decoder_.get_receive_buffers());
+    if (!size) {
+      spdlog::warn("closing the connection with {}: {}", peer_.address, size.error().message);
+      return close_with_error(ErrorCode::kDisconnected, size.error().message);
+    }
+    if (*size == 0) break;
+    if (!submit_decoded_frames(*size, arrival_time)) return tls_->retain_input();
+  }
+  tls_->retain_input();  // Frees the copy of an earlier pause.
+  if (!is_drained_) return post_to_io_thread([this] { receive_ciphertext(); });
+  // OpenSSL may already hold most of a record of the expected bytes.
+  const size_t expected_size = decoder_.get_expected_size();
+  set_low_water_mark(expected_size - std::min(expected_size, TlsSession::kMaxRecordPlaintextSize) +
+                     1);
+  call_when_ready<&TcpStream::receive_ciphertext>(tcp::socket::wait_read);
 }
 
 void TcpStream::set_low_water_mark(size_t byte_count) {
@@ -145,6 +196,7 @@ void TcpStream::set_low_water_mark(size_t byte_count) {
 }
 
 void TcpStream::receive_bytes() {
+  if (tls_) return decrypt_frames();
   if (has_arrival_times_) {
     return call_when_ready<&TcpStream::receive_timestamped_bytes>(tcp::socket::wait_read);
   }
@@ -168,6 +220,10 @@ void TcpStream::receive_bytes() {
 }
 
 void TcpStream::decode_frames(size_t received_size, std::optional<LocalTime> arrival_time) {
+  if (submit_decoded_frames(received_size, arrival_time)) receive_bytes();
+}
+
+bool TcpStream::submit_decoded_frames(size_t received_size, std::optional<LocalTime> arrival_time) {
   has_progressed_ = true;
   const Status status = decoder_.decode_frames(received_size, received_frames_);
   if (!received_frames_.empty()) {
@@ -185,13 +241,14 @@ void TcpStream::decode_frames(size_t received_size, std::optional<LocalTime> arr
   }
   if (!status) {
     spdlog::warn("closing the connection with {}: {}", peer_.address, status.error().message);
-    return close_with_error(ErrorCode::kDisconnected, status.error().message);
+    close_with_error(ErrorCode::kDisconnected, status.error().message);
+    return false;
   }
   if (decoder_.is_receiving_payload()) watch_for_stall();
   if (decoder_.is_receiving_payload() && !payload_start_time_) {
     payload_start_time_ = environment_->runtime.get_time();
   }
-  if (!decoder_.is_paused()) receive_bytes();
+  return !decoder_.is_paused();
 }
 
 std::optional<Buffer> TcpStream::allocate_payload(FrameKind kind, size_t size) {
@@ -231,11 +288,13 @@ void TcpStream::schedule_send_sample() {
 }
 
 void TcpStream::sample_send_progress() {
-  // The socket's count can include the end of the handshake.
+  // The socket's count can include the end of the handshake. With TLS it includes the overhead
+  // of the unacknowledged records, so the sample is too low until those are acknowledged.
   const uint64_t written_bytes = writer_.get_written_bytes();
-  send_tracker_.record_sample(
-      written_bytes - std::min(written_bytes, count_unacknowledged_bytes(socket_)),
-      get_runtime().get_time());
+  const uint64_t pending_bytes =
+      count_unacknowledged_bytes(socket_) + writer_.get_unsent_ciphertext_size();
+  send_tracker_.record_sample(written_bytes - std::min(written_bytes, pending_bytes),
+                              get_runtime().get_time());
 }
 
 void TcpStream::start_flush() {

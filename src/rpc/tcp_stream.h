@@ -22,6 +22,7 @@ struct TcpEnvironment {
   Key key;
   std::optional<Authenticator> authenticator;  // Only with the server key.
   std::shared_ptr<ReceiveBudget> receive_budget;
+  std::unique_ptr<TlsContext> tls_context;  // Null without TLS.
   std::shared_ptr<WallClockMonitor> wall_clock = std::make_shared<WallClockMonitor>();
   // If set, serves the connections with priority. Other I/O threads block on a full queue.
   asio::io_context* priority_context = nullptr;
@@ -38,7 +39,8 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   // Each may be called on any thread. A client connects and authenticates first. A server's socket
   // is already authenticated, and `on_start` runs under the mutex before the first frame.
   void start_as_client(const std::string& address, bool has_arrival_times);
-  void start_as_server(Peer peer, std::function<void(std::shared_ptr<TcpStream>)> on_start);
+  void start_as_server(Peer peer, std::unique_ptr<TlsSession> tls,
+                       std::function<void(std::shared_ptr<TcpStream>)> on_start);
 
   // Called under the mutex.
   void set_callbacks(Connection::Callbacks callbacks) { callbacks_ = std::move(callbacks); }
@@ -74,8 +76,17 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   void set_low_water_mark(size_t byte_count);
   void receive_bytes();
   void receive_timestamped_bytes();
+  // Returns the size, or nullopt if the stream is closed. Sets `arrival_time` if the stream has
+  // those.
+  std::optional<size_t> read_socket(std::span<iovec> vectors,
+                                    std::optional<LocalTime>& arrival_time);
+  void receive_ciphertext();
+  // Decodes the input of `tls_`, and then receives more, unless the decoder pauses.
+  void decrypt_frames(std::optional<LocalTime> arrival_time = {});
   [[nodiscard]] ClockReading read_clocks() const;
   void decode_frames(size_t received_size, std::optional<LocalTime> arrival_time = {});
+  // Like decode_frames(), but returns true instead of receiving more bytes.
+  bool submit_decoded_frames(size_t received_size, std::optional<LocalTime> arrival_time);
   std::optional<Buffer> allocate_payload(FrameKind kind, size_t size);
   void watch_for_stall();
   void schedule_send_sample();
@@ -104,6 +115,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   bool is_drained_ = false;  // The last read took every byte that had arrived.
   size_t low_water_mark_ = 1;
   std::weak_ptr<TcpHandshake> handshake_;
+  std::unique_ptr<TlsSession> tls_;  // Null without TLS.
   FrameDecoder decoder_;
   ClockReading last_read_clocks_{};  // Only with arrival times.
   std::optional<Buffer> granted_payload_;

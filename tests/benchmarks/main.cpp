@@ -26,7 +26,8 @@ constexpr Duration kTrimDuration = 600ms;
 
 // A runtime with its network. Its threads stop before the network is destroyed.
 struct Node {
-  explicit Node(const rpc::Key& key) : network(rpc::create_tcp_network(runtime, key)) {}
+  explicit Node(const rpc::Key& key)
+      : network(rpc::create_tcp_network(runtime, key, Encryption::kNone)) {}
   Node(const Node&) = delete;
   ~Node() { runtime.stop(); }
 

@@ -68,6 +68,7 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path, Clien
   file.read_value("mount_cache", config.mount_cache_bytes);
   file.read_value("operation_timeout", config.session.operation_timeout);
   file.read_value("io_threads", config.io_thread_count);
+  file.read_value("encryption", config.encryption);
   file.read_value("trust_clock", config.clock_trust);
   RETURN_IF_ERROR(file.check_errors());
   if (const auto violation = find_violation(config, !key_path.empty())) {
@@ -84,7 +85,7 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path, Clien
 Context::Context(ClientConfig config)
     : config_(std::move(config)),
       runtime_(config_.io_thread_count, config_.clock_trust),
-      network_(rpc::create_tcp_network(runtime_, config_.key)) {
+      network_(rpc::create_tcp_network(runtime_, config_.key, config_.encryption)) {
   // A renewal must not wait behind file data. See journal/small-batches.md. Nothing uses the
   // runtime yet, and the exception of a missing thread or descriptor must not pass its lock.
   network_->enable_priorities();

@@ -5,6 +5,7 @@
 
 #include "client/session/session.h"
 #include "client/staging/staging_lanes.h"
+#include "common/encryption.h"
 #include "common/real_runtime.h"
 #include "rpc/keys.h"
 
@@ -20,10 +21,12 @@ inline constexpr const char* kJobVariable = "SLURM_JOB_ID";
 //   operation_timeout = "120s"
 //   io_threads = 2
 //   mount_cache = "256MiB"
+//   encryption = "none"
 struct ClientConfig {
   std::filesystem::path path;  // Absolute.
   SessionOptions session;      // With the process's credentials, and "host:pid" as the name.
   rpc::Key key;
+  Encryption encryption = Encryption::kNone;
   size_t io_thread_count = 2;
   ClockTrust clock_trust = ClockTrust::kAuto;
   uint64_t mount_cache_bytes = 256 * kMiB;  // A mount's SessionOptions::data_cache_bytes.

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "common/encryption.h"
 #include "etcd/member/member_directory.h"
 #include "journal/store.h"
 #include "rpc/keys.h"
@@ -28,6 +29,7 @@ struct MemberOptions {
   std::vector<MemberAddress> members;  // Including this one.
   std::filesystem::path directory;
   rpc::Key server_key;
+  Encryption encryption = Encryption::kNone;  // Of the connections that order a start.
   std::string program = "etcd";
   uint64_t quota_bytes = journal::kMaxStoreCapacity;
 };

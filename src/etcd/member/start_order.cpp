@@ -49,7 +49,7 @@ bool accepts_connections(const MemberAddress& member) {
 StartOrder::StartOrder(const MemberOptions& options, const TlsCredentials& credentials)
     : options_(options),
       credentials_(credentials),
-      network_(rpc::create_tcp_network(runtime_, options.server_key)) {
+      network_(rpc::create_tcp_network(runtime_, options.server_key, options.encryption)) {
   dispatcher_.add_handler(rpc::Role::kServer, this, &StartOrder::serve_position);
 }
 
@@ -107,7 +107,8 @@ StartOrder::PollResult StartOrder::poll_members() {
     if (member.name == options_.name) continue;
     if (const Status status = runtime_.run_task(exchange_states(member))) {
       poll.waiting_names.push_back(member.name);
-    } else if (accepts_connections(member)) {
+    } else if (!has_error(status, ErrorCode::kUnauthenticated) && accepts_connections(member)) {
+      // etcd does not answer the handshake, so a member that refuses it is not running.
       poll.running_names.push_back(member.name);
       const Result<uint64_t> cluster_id = query_cluster_id(member.get_peer_address(), credentials_);
       runtime_.run_locked([&] {

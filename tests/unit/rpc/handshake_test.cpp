@@ -45,5 +45,21 @@ TEST_F(HandshakeTest, WrongKeyIsNotReportedAsAnotherVersion) {
               HasSubstr("refused the key"));
 }
 
+TEST_F(HandshakeTest, ChangedEncryptionInvalidatesTheHello) {
+  Hello hello = create_hello(key_, Encryption::kTls);
+  hello.encryption = Encryption::kNone;
+  EXPECT_EQ(authenticator_.create_challenge(hello).is_accepted, 0);
+}
+
+TEST_F(HandshakeTest, ProofIsValidOnlyInItsTlsSession) {
+  const Authenticator authenticator(key_, Encryption::kTls);
+  const Hello hello = create_hello(key_, Encryption::kTls);
+  const Challenge challenge = authenticator.create_challenge(hello);
+  const Proof proof = answer_challenge(key_, hello, challenge).value();
+  EXPECT_TRUE(authenticator.verify_proof(hello, challenge, bind_proof(proof, {1}), {1}));
+  EXPECT_FALSE(authenticator.verify_proof(hello, challenge, bind_proof(proof, {2}), {1}));
+  EXPECT_FALSE(authenticator.verify_proof(hello, challenge, proof, {1}));
+}
+
 }  // namespace
 }  // namespace leasefs::rpc

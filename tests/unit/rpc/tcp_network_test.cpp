@@ -16,7 +16,7 @@ namespace leasefs::rpc {
 namespace {
 
 // A server whose WRITE echoes its payload, and whose PING requires the operator key.
-class TcpNetworkTest : public testing::Test {
+class TcpNetworkTest : public testing::TestWithParam<Encryption> {
  protected:
   static constexpr size_t kIoThreadCount = 3;
   static constexpr uint64_t kReceiveBudget = 2 * kMiB;
@@ -64,7 +64,7 @@ class TcpNetworkTest : public testing::Test {
   }
 
   Task<Status> send_ping(Key key) {
-    const auto network = create_tcp_network(runtime, key);
+    const auto network = create_tcp_network(runtime, key, GetParam());
     const auto channel = Channel::create(runtime, network->connect(address), nullptr);
     CO_RETURN_IF_ERROR(co_await channel->call<pb::Ping>({}, 30s));
     co_return {};
@@ -82,7 +82,7 @@ class TcpNetworkTest : public testing::Test {
   }
 
   Task<Status> echo_concurrently(Key key) {
-    const auto network = create_tcp_network(runtime, key);
+    const auto network = create_tcp_network(runtime, key, GetParam());
     std::vector<Task<Status>> tasks;
     for (int channel_index = 0; channel_index < 8; ++channel_index) {
       const auto channel = Channel::create(runtime, network->connect(address), nullptr);
@@ -97,7 +97,8 @@ class TcpNetworkTest : public testing::Test {
 
   RealRuntime runtime{kIoThreadCount};
   Key server_key = generate_server_key();
-  std::unique_ptr<Network> server_network = create_tcp_network(runtime, server_key, kReceiveBudget);
+  std::unique_ptr<Network> server_network =
+      create_tcp_network(runtime, server_key, GetParam(), kReceiveBudget);
   Dispatcher dispatcher;
   std::optional<Server> server;
   std::string address;
@@ -106,18 +107,18 @@ class TcpNetworkTest : public testing::Test {
   uint64_t max_held_bytes = 0;
 };
 
-TEST_F(TcpNetworkTest, TransfersPayloadsWithinTheReceiveBudget) {
+TEST_P(TcpNetworkTest, TransfersPayloadsWithinTheReceiveBudget) {
   EXPECT_TRUE(runtime.run_task(echo_concurrently(derive_key(server_key, Role::kClient))));
   EXPECT_GE(max_held_bytes, kMiB);
   EXPECT_LE(max_held_bytes, kReceiveBudget);
 }
 
-TEST_F(TcpNetworkTest, PrioritizedServerKeepsItsRoleAndItsFirstFrames) {
+TEST_P(TcpNetworkTest, PrioritizedServerKeepsItsRoleAndItsFirstFrames) {
   EXPECT_TRUE(runtime.run_task(send_ping(server_key)));
   EXPECT_TRUE(runtime.run_task(echo_concurrently(server_key)));
 }
 
-TEST_F(TcpNetworkTest, MetadataCallCompletesWhileFileDataOccupiesAllIoThreads) {
+TEST_P(TcpNetworkTest, MetadataCallCompletesWhileFileDataOccupiesAllIoThreads) {
   std::optional<MetadataLink> link;
   runtime.run_locked(
       [&] { link.emplace(runtime, *server_network, MetadataLink::Options{{address}}); });
@@ -131,18 +132,18 @@ TEST_F(TcpNetworkTest, MetadataCallCompletesWhileFileDataOccupiesAllIoThreads) {
   runtime.run_locked([&] { link.reset(); });
 }
 
-TEST_F(TcpNetworkTest, NotificationIsServedWithoutAPendingCall) {
+TEST_P(TcpNetworkTest, NotificationIsServedWithoutAPendingCall) {
   EXPECT_TRUE(runtime.run_task(notify_and_ping()));
   runtime.run_locked([&] { EXPECT_EQ(ping_count, 2); });
 }
 
-TEST_F(TcpNetworkTest, EnforcesTheRoleOfEachMethod) {
+TEST_P(TcpNetworkTest, EnforcesTheRoleOfEachMethod) {
   EXPECT_TRUE(runtime.run_task(send_ping(derive_key(server_key, Role::kOperator))));
   EXPECT_TRUE(has_error(runtime.run_task(send_ping(derive_key(server_key, Role::kClient))),
                         ErrorCode::kNotPermitted));
 }
 
-TEST_F(TcpNetworkTest, RefusesWrongKeys) {
+TEST_P(TcpNetworkTest, RefusesWrongKeys) {
   Key changed_role = derive_key(server_key, Role::kClient);
   changed_role.role = Role::kOperator;
   Key changed_user = derive_key(server_key, Role::kOperator, 1000);
@@ -154,12 +155,18 @@ TEST_F(TcpNetworkTest, RefusesWrongKeys) {
   }
 }
 
-TEST_F(TcpNetworkTest, ReportsAnInvalidAddress) {
+TEST_P(TcpNetworkTest, ReportsAnInvalidAddress) {
   address = "127.0.0.1";
   const Status status = runtime.run_task(send_ping(server_key));
   ASSERT_TRUE(has_error(status, ErrorCode::kDisconnected));
   EXPECT_THAT(status.error().message, testing::HasSubstr("expected host:port"));
 }
+
+INSTANTIATE_TEST_SUITE_P(Encryptions, TcpNetworkTest,
+                         testing::Values(Encryption::kNone, Encryption::kTls),
+                         [](const auto& info) {
+                           return std::string(get_encryption_name(info.param));
+                         });
 
 }  // namespace
 }  // namespace leasefs::rpc
