@@ -22,6 +22,27 @@ struct FindOptions {
   bool is_dry_run = false;
 };
 
+// Outside a mount, a relative `path` starts at the root, so "." would name the whole file system.
+Status check_purge_path(const std::string& path) {
+  if (path.starts_with('/') || path.starts_with(admin::kClusterPathPrefix)) return {};
+  ASSIGN_OR_RETURN(const auto mounted, admin::find_mounted_path(path, FinalSymlink::kKeep));
+  if (mounted) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{}: the relative path is not on a mount; purge needs an absolute path", path);
+}
+
+// Follows no final symbolic link of the file system, even if `path` has a trailing slash. A local
+// link to a mount is followed only with that slash.
+Result<pb::Location> resolve_search_root(ClusterConnection& cluster, const std::string& path) {
+  const std::string entry_path = admin::strip_trailing_slashes(path);
+  const auto mounted = admin::find_mounted_path(entry_path, FinalSymlink::kKeep);
+  const bool is_on_mount = mounted && mounted->has_value();
+  ASSIGN_OR_RETURN(auto root,
+                   cluster.resolve_path(is_on_mount ? entry_path : path, FinalSymlink::kKeep));
+  root.location.set_path(admin::strip_trailing_slashes(root.location.path()));
+  return root.location;
+}
+
 // Prints the entries page by page, so its memory does not grow with the tree. With --json, the
 // output is one object, whose first field is "entries".
 class TreeSearch {
@@ -56,8 +77,8 @@ class TreeSearch {
     }
     if (is_purge_) filter.set_type(S_IFREG);
     RETURN_IF_ERROR(is_purge_ ? check_purge_filter(filter) : check_file_filter(filter));
-    ASSIGN_OR_RETURN(const auto root, cluster_.resolve_path(options_.path, FinalSymlink::kKeep));
-    *request_.mutable_location() = root.location;
+    if (is_purge_) RETURN_IF_ERROR(check_purge_path(options_.path));
+    ASSIGN_OR_RETURN(*request_.mutable_location(), resolve_search_root(cluster_, options_.path));
     return {};
   }
 

@@ -123,6 +123,22 @@ def test_user_purges_only_what_rm_could_remove(cluster):
     expect_command_error(user, "permission denied", "find", "/private")
 
 
+def test_purge_refuses_a_relative_path_outside_a_mount(cluster):
+    root = cluster.mount().path
+    (root / "file").touch()
+    wait_for_matches(cluster, ["/file"], "/")
+    for path in [".", "./", ".."]:
+        result = cluster.run_command("purge", path, "--older-than", "1ms", check=False,
+                                     cwd=cluster.directory)
+        assert result.returncode != 0 and "not on a mount" in result.stderr, result.stderr
+    assert os.listdir(root) == ["file"]
+    (cluster.directory / "link").symlink_to(root)
+    for path, working_directory in [(".", root), ("link/", cluster.directory), ("leasefs:/", "/")]:
+        result = cluster.run_json_command("purge", path, "--older-than", "1d",
+                                          cwd=working_directory)
+        assert result["examined_count"] == 1
+
+
 def test_bad_input_removes_nothing(cluster):
     root = cluster.mount().path
     (root / "file").touch()
@@ -144,6 +160,8 @@ def test_bad_input_removes_nothing(cluster):
             ("must exceed", "/", "--older-than", "1ms", "--smaller-than", "0"),
             ("not a directory", "/file", "--older-than", "1ms"),
             ("not a directory", "/link", "--older-than", "1ms"),
+            ("not a directory", "/link/", "--older-than", "1ms"),
+            ("not a directory", f"{root}/link/", "--older-than", "1ms"),
             ("/absent", "/absent", "--older-than", "1ms")]:
         expect_command_error(cluster, message, "purge", *arguments)
     assert sorted(os.listdir(root)) == ["file", "link"]
