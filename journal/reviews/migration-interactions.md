@@ -6,7 +6,7 @@ An independent tester, a model, read the migration, the restore's matching and t
 | --- | --- | --- |
 | A restore deleted saved data | Backup A, a file's first migration, backup B, a restore of A, a write to the recovered file, a restore of B. The finisher ignored every replica under the storage id that B's migration had replaced. | Fixed: those with later records are kept as `diverged-*`. The id is taken, so they cannot be a file in lost+found. `test_restore_keeps_later_writes_under_the_storage_id_from_before_a_migration` |
 | A migration evicted a paused writer | The writer is paused for under one lease, so it is not yet silent. The recall evicted it, and an unrelated file of that mount became incomplete too. Without the migration, a pause of 25 s gave no error. | Fixed: each writer must first answer a probe. One that stops between the probe and its commit is still evicted. `test_migration_waits_for_a_paused_writer` |
-| A quota of user 0 refuses a migration | The target belongs to user 0. With a limit of 8 MiB, a file of 6 MiB was not migrated. | Documented |
+| A quota of user 0 refuses a migration | The target belongs to user 0. With a limit of 8 MiB, a file of 6 MiB was not migrated. | Open: `test_quota_of_user_0_does_not_limit_the_migration_of_another_users_file` |
 
 ## What held
 

@@ -174,3 +174,14 @@ def test_restore_of_an_earlier_backup_keeps_the_path_of_a_migrated_file(start_cl
     cluster.run_command("migrate", "/file", "--stripe-count=1", "--stripe-unit=64K")
     restore_cluster(cluster, backup_path)
     assert all(file["path"] == "/file" for file in list_lost_files(cluster).values())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="user 0 owns the copy")
+def test_quota_of_user_0_does_not_limit_the_migration_of_another_users_file(start_cluster):
+    cluster = start_cluster(metadata_servers=1, data_servers=2)
+    path = cluster.mount().path / "file"
+    path.write_bytes(generate_bytes(2 * MIB))
+    os.chown(path, os.geteuid() or 1000, -1)
+    cluster.run_command("quota", "set", "--user", 0, "--bytes", MIB)
+    result = cluster.run_command("migrate", "/file", "--stripe-unit=64K", check=False)
+    assert result.returncode == 0, result.stderr
