@@ -3,6 +3,22 @@
 #include <algorithm>
 
 namespace leasefs::metadata {
+namespace {
+
+// Like Grace::get_retention_end_time(), but returns the end of grace while no file is retained for
+// the silent clients: their eviction would delete nothing that the retention keeps.
+LocalTime get_effective_retention_end_time(const Term& term, const Grace& grace) {
+  const auto is_silent = [](const auto& entry) {
+    return entry.second.is_silent() && !entry.second.identity.is_expired();
+  };
+  if (grace.has_unknown_readers() && grace.get_unreclaimed_count() == 0 &&
+      term.state.retained_file_ids.empty() && std::ranges::any_of(term.state.clients, is_silent)) {
+    return term.runtime.get_time() - term.get_age() + grace.get_duration();
+  }
+  return grace.get_retention_end_time();
+}
+
+}  // namespace
 
 PendingDeletions::PendingDeletions(Term& term, Grace& grace) : term_(term), grace_(grace) {
   // Only a layout or a retention keeps such a file. The order of the calls has no effect.
@@ -42,7 +58,7 @@ void PendingDeletions::add_file(FileId file_id, bool is_inherited) {
 }
 
 Duration PendingDeletions::get_remaining_time(const PendingFile& file) const {
-  return std::max(file.unlink_time, grace_.get_retention_end_time()) + kTimeout -
+  return std::max(file.unlink_time, get_effective_retention_end_time(term_, grace_)) + kTimeout -
          term_.runtime.get_time();
 }
 
@@ -66,7 +82,7 @@ bool PendingDeletions::has_file_unlinked_before(LocalTime time) const {
 bool PendingDeletions::has_deletion_delayed_by_failover() const {
   grace_.forget_silent_readers();
   return had_file_during_grace_ &&
-         term_.runtime.get_time() < grace_.get_retention_end_time() + kTimeout;
+         term_.runtime.get_time() < get_effective_retention_end_time(term_, grace_) + kTimeout;
 }
 
 Task<bool> PendingDeletions::wait_for_deletions() {

@@ -212,6 +212,28 @@ TEST_P(QuotaTest, WriteWaitsForUnlinkedFileThatIsClosedSoon) {
   EXPECT_THAT(simulator.run_task(writer.file->write(pieces), 2s), is_ok());
 }
 
+// No file is retained for the crashed client, so the refusal does not wait for its eviction.
+TEST_P(QuotaTest, UnlinkedFileInUseDelaysARefusalOnlyUntilAfterGrace) {
+  Writer& holder = open_writer();
+  Writer& writer = open_writer();
+  Writer& crashed = open_writer();
+  const std::string bytes(kLimitBytes, 'x');
+  const std::array pieces{client::WritePiece{0, bytes}};
+  ASSERT_THAT(simulator.run_task(holder.file->write(pieces)), is_ok());
+  ASSERT_THAT(simulator.run_task(holder.file->sync()), is_ok());
+  pb::Remove::Request request;
+  *request.mutable_location() = client::make_location("/0");
+  ASSERT_THAT(simulator.run_task(writer.machine.get_session()->call(request)), is_ok());
+  ASSERT_THAT(simulator.run_task(crashed.file->close()), is_ok());
+  crashed.file.reset();
+  crashed.machine.crash_process();
+  cluster.find_active_server()->crash_process();
+  const SimulatedTime start_time = simulator.get_time();
+  EXPECT_THAT(simulator.run_task(writer.file->write(pieces), 200s),
+              fails_with(ErrorCode::kQuotaExceeded));
+  EXPECT_LT(simulator.get_time() - start_time, 25s);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, QuotaTest, testing::Range<uint64_t>(1, 7));
 
 }  // namespace
