@@ -1,5 +1,7 @@
 // Checkpoints that last much longer than a move, while some data servers are slower than the
 // others. journal/slow-servers.md has the same scenarios on 200 servers.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/checkpoint_fixture.h"
 
 namespace leasefs::simulation {
@@ -165,6 +167,14 @@ TEST_F(LargeReplicaTailTest, BriefSlowdownOfADiskMovesNothing) {
   simulator.schedule_event(11s, [this] { set_slowdown(0, 1); });
   EXPECT_LT(measure_excess_stall(0), 5s);
   EXPECT_EQ(max_epoch, 1);
+}
+
+// An expected failure: the same slowdown moves replicas if it starts early in the checkpoint.
+TEST_F(LargeReplicaTailTest, KnownIssueEarlySlowdownOfADiskMovesNothing) {
+  simulator.schedule_event(3s, [this] { set_slowdown(0, 6 * kDiskRatePerLinkRate); });
+  simulator.schedule_event(6s, [this] { set_slowdown(0, 1); });
+  measure_excess_stall(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(max_epoch, 1), "max_epoch");
 }
 
 TEST_F(LongTailTest, BriefDiskLatencyMovesNothing) {
