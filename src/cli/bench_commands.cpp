@@ -173,6 +173,7 @@ void add_checkpoint_command(CLI::App& group) {
   command
       .add_option("--erasure-coding", flags.job.erasure_coding,
                   "K+M data and parity shards, as in 8+2; --directory must be new")
+      ->group("")  // Hidden from --help, because only test clusters accept it.
       ->check([](const std::string& text) {
         const Result<RedundancyScheme> scheme = parse_erasure_coding(text);
         return scheme ? std::string() : scheme.error().message;

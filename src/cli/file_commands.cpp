@@ -45,8 +45,10 @@ void add_striping_options(CLI::App& command, StripingFlags& flags) {
   command.add_option("--stripe-count", flags.stripe_count, "Number of stripes")
       ->check(CLI::Range(1U, kMaxStripeCount));
   command.add_option("--mirrors", flags.mirror_count, "Replicas of each stripe");
-  command.add_option("--erasure-coding", flags.erasure_coding,
-                     "K+M data and parity shards, as in 8+2, in place of mirrors");
+  command
+      .add_option("--erasure-coding", flags.erasure_coding,
+                  "K+M data and parity shards, as in 8+2, in place of mirrors")
+      ->group("");  // Hidden from --help, because only test clusters accept it.
   command
       .add_option("--compression", flags.compression,
                   "auto (the default) compresses unless the client's processor is the limit")

@@ -60,6 +60,14 @@ def test_erasure_coding_is_refused_unless_it_is_enabled(start_cluster, monkeypat
     assert os.listdir(mount.path) == []
 
 
+def test_help_does_not_list_erasure_coding(start_cluster):
+    cluster = start_cluster(metadata_servers=1, data_servers=2)
+    for command in ("mkdir", "put", "striping set", "migrate", "bench checkpoint"):
+        help_text = cluster.run_command(*command.split(), "--help").stdout
+        assert "Options:" in help_text
+        assert "erasure" not in help_text
+
+
 def test_scheme_is_checked_inherited_and_replaced_by_mirrors(start_coded_cluster):
     cluster = start_coded_cluster(6)
     for flags, message in (("--erasure-coding=8", "not K+M"),
