@@ -134,15 +134,20 @@ def test_rollback_does_not_bring_an_exemption_back(cluster):
     verify_with_all_nodes(cluster, files)
 
 
-def test_two_initialized_empty_members_do_not_replace_an_intact_one(cluster):
+@pytest.mark.parametrize("refuses_handshake", [False, True])
+def test_two_initialized_empty_members_do_not_replace_an_intact_one(cluster, refuses_handshake):
     cluster.kill_nodes(*cluster.list_nodes("mds"), *cluster.list_nodes("etcd"))
+    if refuses_handshake:
+        has_tls = cluster.read_node_config("etcd2").get("encryption") == "tls"
+        cluster.write_node_config("etcd2", encryption="none" if has_tls else "tls")
     cluster.start_node("etcd2")
     for node in ("etcd0", "etcd1"):
         cluster.wipe_disk(node)
         initialize_member(cluster, node)
     cluster.start_nodes(["etcd0", "etcd1"])
     assert_no_quorum(cluster)
-    wait_until(lambda: "that of etcd2 is not" in cluster.read_log("etcd0"), "etcd0 names the cause")
+    cause = "etcd2 may have entries" if refuses_handshake else "that of etcd2 is not"
+    wait_until(lambda: cause in cluster.read_log("etcd0"), "etcd0 names the cause")
 
 
 def test_port_in_use_does_not_cost_an_intact_directory(cluster):

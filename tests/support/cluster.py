@@ -102,10 +102,13 @@ class Cluster:
     def read_node_config(self, node):
         return tomllib.loads((self.directory / node / "config.toml").read_text())
 
-    def reconfigure_node(self, node, **overrides):
-        self.stop_node(node)
+    def write_node_config(self, node, **overrides):
         config = {**self.read_node_config(node), **overrides}
         _write_toml(self.directory / node / "config.toml", config)
+
+    def reconfigure_node(self, node, **overrides):
+        self.stop_node(node)
+        self.write_node_config(node, **overrides)
         self.start_node(node)
         self.wait_until_healthy()
 

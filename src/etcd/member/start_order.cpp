@@ -107,8 +107,13 @@ StartOrder::PollResult StartOrder::poll_members() {
     if (member.name == options_.name) continue;
     if (const Status status = runtime_.run_task(exchange_states(member))) {
       poll.waiting_names.push_back(member.name);
-    } else if (!has_error(status, ErrorCode::kUnauthenticated) && accepts_connections(member)) {
+    } else if (has_error(status, ErrorCode::kUnauthenticated)) {
       // etcd does not answer the handshake, so a member that refuses it is not running.
+      poll.refusal = make_error(ErrorCode::kNotReady,
+                                "there is no quorum, and {} may have entries that the others lack; "
+                                "give all members the same release, key_file and encryption ({})",
+                                member.name, status.error().message);
+    } else if (accepts_connections(member)) {
       poll.running_names.push_back(member.name);
       const Result<uint64_t> cluster_id = query_cluster_id(member.get_peer_address(), credentials_);
       runtime_.run_locked([&] {
@@ -162,6 +167,7 @@ Result<StartOrder::Step> StartOrder::choose_step(const PollResult& poll) {
     if (cluster_token_ != 0) return Step::kCreateCluster;
   }
   if (has_running_majority(poll)) return Step::kUseQuorum;
+  RETURN_IF_ERROR(poll.refusal);
   if (own_state.is_new()) return tl::unexpected(accept_cluster_token(poll));
   if (!own_state.has_position()) {
     return make_error(ErrorCode::kNotReady,

@@ -42,6 +42,7 @@ class StartOrder {
     std::vector<std::string> waiting_names;
     std::vector<std::string> running_names;
     Status absence;  // An error if a member neither waits nor runs.
+    Status refusal;  // An error if a member refuses the handshake, so that its log is unknown.
   };
 
   Task<Result<rpc::Response<pb::GetLogPosition>>> serve_position(
