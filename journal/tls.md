@@ -39,8 +39,10 @@ The allocator took 0.06 with a memory probe of 48 KiB, which missed jemalloc's t
 
 - **`fork()`** during a call of OpenSSL on an I/O thread can leave the child with a global lock. Every call holds a shared lock that `fork()` takes exclusively.
 - **Exit.** `OPENSSL_INIT_NO_ATEXIT` has no effect if the application used OpenSSL first. A handler from `OPENSSL_atexit` then stops the I/O threads' use of it.
+- **The application's OpenSSL.** With the shared libraries, the tarball's `libleasefs` loaded 3.0, and a later `import ssl` in conda's Python failed, even without TLS.
+  The library now has a hidden static copy, which no application initializes or cleans up. Its cost is that a fix in OpenSSL needs a new build of the library.
 - **Memory limits.** OpenSSL's `malloc` does not reach the library's reserve, so each operation first allocates and frees a block through that.
 - **The low-water mark** of a socket must allow for the partial record that OpenSSL holds, or the last bytes of a payload would wake nobody.
 - **OpenSSL 3.0 does not update keys by itself**, and one connection can exceed AES-GCM's limit of about 390 GB per key.
 - **etcd's start order** took a member that accepts TCP and fails the call for a running etcd. With different values of `encryption`, a member with an old log could
-  then have started first. A refusal now counts as an absence.
+  then have started first. A refusal now means an unknown log, which also prevents the creation of a new cluster.

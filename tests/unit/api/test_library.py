@@ -54,6 +54,12 @@ def test_exported_symbols_are_the_declared_functions():
     assert set(symbols.split()) - {"LEASEFS_0"} == declared
 
 
+def test_library_loads_no_shared_openssl():
+    """The dynamic linker would reuse it for an application that needs a later version."""
+    libraries = run_command("ldd", LIBRARY_BUILD_DIRECTORY / "lib/libleasefs.so")
+    assert "libsodium" in libraries and not re.search("libssl|libcrypto", libraries)
+
+
 @pytest.mark.parametrize("language", COMPILERS)
 def test_documented_example_builds_with_pkg_config(prefix, language):
     flags = run_command("pkg-config", "--cflags", "--libs", "leasefs",

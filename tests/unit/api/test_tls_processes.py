@@ -10,7 +10,8 @@ from support.build import LIBRARY_BUILD_DIRECTORY
 SOURCE = """
 import ctypes, os, sys, threading
 if sys.argv[3] == "True":
-    assert ctypes.CDLL("libssl.so.3").OPENSSL_init_ssl(ctypes.c_uint64(0), None) == 1
+    openssl = ctypes.CDLL("libssl.so.3", os.RTLD_GLOBAL)
+    assert openssl.OPENSSL_init_ssl(ctypes.c_uint64(0), None) == 1
 library = ctypes.CDLL(sys.argv[1])
 data = ctypes.create_string_buffer(os.urandom(1 << 20), 1 << 20)
 
@@ -45,6 +46,8 @@ os._exit(0)
 EXIT_SOURCE = """
 client, file = open_and_write(b"/saved_at_exit")
 ctypes.CDLL(None).__cxa_atexit(library.leasefs_close, file, None)
+if sys.argv[3] == "True":
+    openssl.OPENSSL_cleanup()
 client, file = open_and_write(b"/unclosed")
 for index in range(32):
     library.leasefs_pwrite(file, data, ctypes.c_size_t(len(data)), ctypes.c_uint64(index << 20))
