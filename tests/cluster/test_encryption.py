@@ -7,6 +7,7 @@ import pytest
 
 from cluster.workloads import (MIB, Checkpoint, ExpectedFiles, assert_same_bytes, generate_bytes,
                                run_benchmark)
+from support.cluster import get_server_status
 from support.processes import wait_until
 from support.relay import Relay
 
@@ -30,6 +31,11 @@ def relay_data_servers(cluster, relay):
     for node in cluster.list_nodes("ds"):
         address = relay.add_target(cluster.read_node_config(node)["listen_address"])
         cluster.reconfigure_node(node, advertised_address=address)
+        # The previous process can still count as up, and its address bypasses the relay.
+        cluster.wait_for_status(
+            lambda status: get_server_status(status, node).get("address") == address,
+            f"{node} has registered the relay's address")
+    cluster.wait_until_healthy()
 
 
 def set_encryption(config_path, value):
