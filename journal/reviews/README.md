@@ -11,7 +11,7 @@ and the leads that it had no time for. The short ids there, such as M8 or CO26, 
 [migration](migration.md), [mount](mount.md), [mounts](mounts.md), [moves](moves.md), [notices](notices.md), [operator](operator.md), [outages](outages.md), [pages](pages.md), [pending-writes](pending-writes.md),
 [prefetching](prefetching.md), [procedures](procedures.md), [programs](programs.md), [promises](promises.md), [racks](racks.md), [ranks](ranks.md), [records](records.md), [renames](renames.md),
 [reserves](reserves.md), [restores](restores.md), [runbooks](runbooks.md), [shifts](shifts.md), [signals](signals.md), [silence](silence.md), [slots](slots.md),
-[probes-grants-and-fsync](probes-grants-and-fsync.md), [send-window](send-window.md), [snapshots](snapshots.md), [spares](spares.md), [stripe-fences](stripe-fences.md), [timelines](timelines.md), [trashes](trashes.md), [upgrades](upgrades.md), [volumes](volumes.md),
+[probes-grants-and-fsync](probes-grants-and-fsync.md), [send-window](send-window.md), [snapshots](snapshots.md), [spares](spares.md), [stripe-fences](stripe-fences.md), [timelines](timelines.md), [tls](tls.md), [trashes](trashes.md), [upgrades](upgrades.md), [volumes](volumes.md),
 [watchdogs](watchdogs.md), [words](words.md), [write-path-tests](write-path-tests.md).
 
 ## Their scripts
