@@ -83,5 +83,5 @@ data server, deleted its directory and replaced it; `fsck`, `scrub` and a compar
 No command of the manual was wrong. These facts were missing, and are now there: the commands without systemd; that a server's name is its host name, and cannot change once its
 directory exists; the owner of the checkpoint directory; and `metadata forget`, without which a renamed metadata server leaves the health at `warning`.
 
-Two observations remain. `--help` lists `--erasure-coding` without saying that a release refuses it; the refusal itself is clear. And if the metadata servers stop immediately after
+The help listed `--erasure-coding`, which a release refuses, and now hides it. One observation remains: if the metadata servers stop immediately after
 `umount`, the mount's daemon stays for `operation_timeout` while it tries to disconnect. The .deb and the systemd units were not tried.

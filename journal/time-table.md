@@ -315,12 +315,96 @@ The last comparison with 071fcf7 was decided by the machine on which the metadat
 run since the send window. With the metadata server on one fixed machine: is the strided checkpoint of 4,000 mounts faster than that of 071fcf7, and are its readers slower?
 What do a dead or hung data server, a dead rack and a dead metadata server add? And how long do 2 TB take? Only 200 separate links and uneven machines can show these.
 
+Commits d5c1ace9 (new) and 071fcf7 (old) alternated, the old one first, each time with empty disks and with the active metadata server on the same machine. Every run verified.
+Later commits added `find`, `purge`, TLS (off by default) and fixes outside the checkpoint's path; they did not run on these machines.
+
+| 4,000 mounts, strided | Limit | New | Old |
+| --- | --- | --- | --- |
+| Stall of 64 GiB with 25 readers, s | 13.7 | 22.4, 23.6, 25.2 | 31.8, 29.3, 27.5 |
+| The longest open | | 6.0, 6.7, 8.7 | 6.0, 9.7, 10.3 |
+| The readers' p99 | | 0.51, 0.47, 1.05 | 0.31, 0.56, 0.85 |
+| Stall of the first checkpoint, 8 GiB | 1.7 | 7.5, 9.7, 11.9 | 11.9, 16.5, 18.0 |
+
+**The new commit is 1.24 times as fast by the medians, and the ranges no longer overlap.** The runs do not separate the readers' latencies. The gain of
+[fewer requests for space](checkpoint-requests.md) by itself was not measured. Both commits opened more slowly in each round; the cause was not recorded.
+
+Each fault ran once, in this order, in a segmented checkpoint of 64 GiB. The failed servers were restarted before the next.
+
+| Fault | At, s | Stall, s |
+| --- | --- | --- |
+| None | | 17.9 |
+| A data server is killed | 8.0 | 18.9 |
+| A data server is stopped | 12.3 | 16.2 |
+| The 20 data servers of a rack are killed | 7.2 to 8.9 | 19.1 |
+| The metadata server is killed | 5.7 | 18.8 |
+
+The stopped server's run is faster than the one without a fault, so the noise is at least 1.7 s. A power loss of all machines last ran at 7fd0f2d, and left the checkpoint intact.
+
+### 2 TB at commit d5c1ace9
+
+One run, beside 25 readers, whose p99 was 241 ms. The earlier runs of 772 s and 624 s had other machines, from which the hosts took more time, so the difference is not all due to the code.
+
+The stall is 525.3 s, 1.31 times the 400.1 s that the links of 200 data servers need. Verified: True.
+
+| Machines finished, s | Half | 90% | Last | Long tail |
+| --- | --- | --- | --- | --- |
+| Create | 0.1 | 0.1 | 0.1 | 0.0 |
+| Open | 3.4 | 4.0 | 5.1 | 1.1 |
+| Write calls | 479.6 | 482.0 | 485.4 | 3.4 |
+| Data servers received | 466.8 | 468.4 | 520.0 | 51.6 |
+| Sync and close | 523.5 | 525.0 | 525.2 | 0.2 |
+| Header and rename | 525.3 | 525.3 | 525.3 | 0.0 |
+
+| Up to the 90% | on the link | computing | on disk | waiting | Mean use of link, cores, disk | Cores by program | Packets/s | Retransmissions/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Clients | 0% | 13% | 0% | 87% | 0%, 53%, 0% | mount 20%, tunnel 11%, host agent 9%, stolen 7% | 4,805 | 10 |
+| Data servers | 68% | 3% | 0% | 29% | 78%, 51%, 6% | tunnel 19%, data-server 12%, host agent 10%, stolen 5% | 2,510 | 0 |
+| Metadata server | 0% | 0% | 0% | 100% | 0%, 71%, 9% | stolen 23%, metadata-server 20%, tunnel 12%, host agent 11%, etcd 6% | 28,870 | 49 |
+
+The mean rank spent 2.0 s in open, 394.2 s in write, 67.8 s in close.
+
+| Request | Count | In the second before | Median, ms | Slowest 1%, ms |
+| --- | --- | --- | --- | --- |
+| open call |  |  | 390.43 | 1,779.74 |
+| write call |  |  | 0.13 | 231.63 |
+| close call |  |  | 1.08 | 124,083.03 |
+| data_write, in the server | 16,243,642 | 2,390 | up to 5 | up to 50 |
+| Renew, in the server | 957,948 | 2,299 | up to 30 | up to 100 |
+| Heartbeat, in the server | 417,211 | 928 | up to 30 | up to 100 |
+| LeaseStamps, in the server | 408,263 | 0 | up to 0.1 | up to 1 |
+| GetSpace, in the server | 328,882 | 117 | up to 1 | up to 10 |
+| data_read, in the server | 240,916 | 1 | up to 20 | up to 100 |
+| LayoutGet, in the server | 126,272 | 0 | up to 0.1 | up to 100 |
+| LayoutCommit, in the server | 109,052 | 14,029 | up to 1000 | up to 3000 |
+| OpenPath, in the server | 15,996 | 0 | up to 300 | up to 3000 |
+| GetServers, in the server | 10,395 | 0 | up to 30 | up to 100 |
+| StatPath, in the server | 586 | 0 | up to 0.1 | up to 10 |
+| Stat, in the server | 485 | 0 | up to 100 | up to 300 |
+
+| Last machines | Finished, s | Traffic, MiB | CPU-s per GB | Stolen | Mean use of link, cores, disk |
+| --- | --- | --- | --- | --- | --- |
+| median client | 523.5 | 38,618 | 10.9 | 2% | 0%, 44%, 0% |
+| client-87 | 525.2 | 38,600 | 9.9 | 3% | 0%, 41%, 0% |
+| client-62 | 525.2 | 38,631 | 13.3 | 10% | 0%, 61%, 0% |
+| client-78 | 525.2 | 38,603 | 11.1 | 7% | 0%, 50%, 0% |
+| median data server | 466.9 | 20,628 | 10.1 | 2% | 91%, 49%, 5% |
+| data-151 | 477.0 | 22,735 | 10.5 | 3% | 95%, 56%, 8% |
+| data-127 | 493.9 | 20,399 | 15.9 | 14% | 86%, 83%, 11% |
+| data-14 | 520.0 | 21,531 | 14.8 | 11% | 84%, 75%, 11% |
+
+
+Up to the 90%, the median server's link is nearly full. The rule for slow servers gave 22 verdicts, the last after 6 minutes, and the median server's traffic is 8% above its share of the two mirrors.
+The last two servers had 11 and 14% of their time stolen. The last had no verdict, and the other only one, after 26 s.
+
+The "repeated commits" of the earlier tables were a mistake of the tool. It counted from one second before the start, when the readers' own checkpoint closes: 14,029 LayoutCommit requests here.
+
 ## What stands in the way
 
 | Obstacle | Measurement | Left to try |
 | --- | --- | --- |
-| With one rank for each mount, small records fill the cores | The median data server used 85% of its core for strided records, of which its own process took a fifth. The grid's clients compute for 81% of the time. | Fewer WRITEs: their number ranges from 1.2 to 2.2 million for one workload |
-| Opens depend on the metadata machine | 2 to 15 s, with 42,000 to 54,000 packets per second there. A checkpoint sends 31,000 to 51,000 LayoutCommit requests for 16,000 pairs of a mount and a file. | One request for all files of a mount. The count of commits probably [includes the previous checkpoint's](checkpoint-requests.md) |
-| Slow servers still cost 3 s at the end | Two to eight verdicts in a strided checkpoint now add 2 to 10% to the traffic, where they added 25 to 39% | Redirect new writes without a copy |
+| A slightly slow server ends a long checkpoint | The last of 200 servers finished 52 s after 90% of them, a tenth of the 2 TB stall | Redirect new writes without a copy, which would pay for small deficits too |
+| Two mirrors send each byte twice | The links alone need 400 of the 525 s | Erasure coding, whose limit is 250 s; it is still [refused](../docs/design/erasure-coding.md) |
+| With one rank for each mount, small records fill the cores | In 64 GiB of strided records, the median data server used 85% of its core, of which its own process took a fifth. The grid's clients compute for 81% of the time. | Fewer WRITEs: their number ranges from 1.2 to 2.2 million for one workload |
+| Opens depend on the metadata machine | 2 to 15 s, with up to 54,000 packets per second there | One request for all files of a mount |
 | Slow client machines | With 8+2, one machine with 53% stolen finished 14 s after 90% of the others | Less CPU time per byte; their work cannot move |
-| Readers | A p99 of 0.5 to 1.4 s | Measure them on a machine of their own, and with trusted clocks |
+| Readers | A p99 of 0.2 to 1.4 s | Measure them on a machine of their own, and with trusted clocks |

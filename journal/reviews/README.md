@@ -4,15 +4,17 @@ Each report is the work of one independent tester, a model. It names the commit 
 and the leads that it had no time for. The short ids there, such as M8 or CO26, are those of the testers' own lists of bugs and promises.
 
 [annals](annals.md), [backups](backups.md), [budgets](budgets.md), [buffers](buffers.md), [cache-leases](cache-leases.md), [caches-fences-and-shards](caches-fences-and-shards.md),
-[capacities](capacities.md), [checkpoints](checkpoints.md),
-[chronicles](chronicles.md), [clocks](clocks.md), [commands](commands.md), [connectors](connectors.md), [copies](copies.md), [counts](counts.md),
-[delegated-decoding](delegated-decoding.md), [descriptors](descriptors.md), [exits](exits.md), [finishes](finishes.md), [growths](growths.md), [handovers](handovers.md), [histories](histories.md), [history](history.md),
-[inventories](inventories.md), [jobs](jobs.md), [ledgers](ledgers.md), [libraries](libraries.md), [lineages](lineages.md), [log-encoding](log-encoding.md), [loss-states](loss-states.md), [marks](marks.md),
-[migration](migration.md), [mount](mount.md), [mounts](mounts.md), [moves](moves.md), [notices](notices.md), [operator](operator.md), [outages](outages.md), [pages](pages.md), [pending-writes](pending-writes.md),
-[prefetching](prefetching.md), [procedures](procedures.md), [programs](programs.md), [promises](promises.md), [racks](racks.md), [ranks](ranks.md), [records](records.md), [renames](renames.md),
-[reserves](reserves.md), [restores](restores.md), [runbooks](runbooks.md), [shifts](shifts.md), [signals](signals.md), [silence](silence.md), [slots](slots.md),
-[probes-grants-and-fsync](probes-grants-and-fsync.md), [send-window](send-window.md), [snapshots](snapshots.md), [spares](spares.md), [stripe-fences](stripe-fences.md), [timelines](timelines.md), [tls](tls.md), [trashes](trashes.md), [upgrades](upgrades.md), [volumes](volumes.md),
-[watchdogs](watchdogs.md), [words](words.md), [write-path-tests](write-path-tests.md).
+[capacities](capacities.md), [checkpoints](checkpoints.md), [chronicles](chronicles.md), [clocks](clocks.md), [commands](commands.md), [connectors](connectors.md),
+[copies](copies.md), [counts](counts.md), [delegated-decoding](delegated-decoding.md), [descriptors](descriptors.md), [exits](exits.md), [finishes](finishes.md),
+[growths](growths.md), [handovers](handovers.md), [histories](histories.md), [history](history.md), [interception](interception.md), [inventories](inventories.md), [jobs](jobs.md),
+[ledgers](ledgers.md), [libraries](libraries.md), [lineages](lineages.md), [log-encoding](log-encoding.md), [loss-states](loss-states.md), [marks](marks.md),
+[migration](migration.md), [migration-interactions](migration-interactions.md), [mount](mount.md), [mounts](mounts.md), [moves](moves.md), [notices](notices.md),
+[operator](operator.md), [outages](outages.md), [pages](pages.md), [pending-writes](pending-writes.md), [prefetching](prefetching.md),
+[probes-grants-and-fsync](probes-grants-and-fsync.md), [procedures](procedures.md), [programs](programs.md), [promises](promises.md), [purges](purges.md), [racks](racks.md),
+[ranks](ranks.md), [records](records.md), [renames](renames.md), [reserves](reserves.md), [restores](restores.md), [runbooks](runbooks.md), [send-window](send-window.md),
+[shared-writer](shared-writer.md), [shifts](shifts.md), [signals](signals.md), [silence](silence.md), [slots](slots.md), [snapshots](snapshots.md), [spares](spares.md),
+[stripe-fences](stripe-fences.md), [timelines](timelines.md), [tls](tls.md), [trashes](trashes.md), [upgrades](upgrades.md), [volumes](volumes.md),
+[waits-and-quotas](waits-and-quotas.md), [watchdogs](watchdogs.md), [words](words.md), [write-path-tests](write-path-tests.md).
 
 ## Their scripts
 
