@@ -61,7 +61,53 @@ Commit 12d519dd. With the mount and the delaying process, a call with one round 
 | 4,000 library clients, segmented | 4,340, 4,190, 3,810 | 4,500, 4,180, 3,770 |
 | Strided | 3,130, 3,040, 2,870 | 3,080, 2,980, 2,860 |
 
+## Repetition at commit 223c16ce
+
+These runs did not alternate with 0.2.0. The first round was disturbed by the host.
+
+| 128 ranks on one mount, MiB/s | System calls | With `leasefs run` |
+| --- | --- | --- |
+| Segmented | 1,840, 2,050, 2,310 | 2,550, 2,750, 2,330 |
+| Strided | 1,290, 1,600, 1,590 | 2,440, 2,720, 2,470 |
+| Grid | 945, 1,030, 1,100 | 1,570, 1,780, 1,790 |
+| Mesh | 654, 711, 707 | 860, 858, 927 |
+| Records of 200 B | 15, 19, 18 | 91, 113, 95 |
+
+Segments through system calls were below those of 12d519dd, 2,120 to 2,490, in two of three runs. That was on another machine, and was not followed up.
+
+| 4,000 clients and 200 servers | Seconds |
+| --- | --- |
+| Recall | 0.496, 0.299, 0.311 |
+| Failover: first commit; reclaim; slowest commit | 1.36, 1.28, 1.33; 0.34, 0.31, 0.34; 1.48, 1.46, 1.40 |
+| Segmented | 2.97, 2.78, 2.58 |
+| With a killed data server | 3.23, 2.92, 3.04 |
+| Beside a killed and a stopped mount, with the same outcomes | 3.06, 2.69, 2.70 |
+| Strided | 3.36, 3.08, 2.93 |
+| 4 KiB to each file | 0.92, 0.75, 0.80 |
+
 ## Replaced figures
+
+### The comparison at commit e874fd61
+
+It was repeated because the virtual processors had waited 120 to 2,450 s in all for the host's in each round. In the repetition, the first round on loopback waited 1,830 s, and the others 14 to 118 s.
+
+| Stall, s | leasefs | 0.2.0 | d7df6d7 | CephFS |
+| --- | --- | --- | --- | --- |
+| Segmented, 8 GiB, loopback | 2.10, 2.56, 2.02 | 2.42, 2.99, 2.20 | 2.19, 3.49, 2.72 | 4.83, 13.4, 4.83 |
+| Strided, 4 GiB, loopback | 2.68, 4.50, 2.27 | 1.87, 4.33, 2.30 | 2.37, 5.14, 2.74 | 10.1, 40.7, 11.2 |
+| Grid, 1 GiB, loopback | 0.92, 2.01, 1.10 | 1.02, 2.39, 1.32 | 4.53, 10.4, 4.75 | 28.5, 51.1, 25.1 |
+| Segmented, 1,000 MiB, limited links | 5.13, 5.16, 5.13 | 5.13, 5.22, 5.13 | 5.24, 5.21, 5.14 | 7.03, 7.11, 6.76 |
+| Strided, 1,000 MiB, limited links | 5.15, 5.18, 5.15 | 5.28, 5.37, 5.16 | 5.29, 5.24, 5.18 | 7.01, 6.68, 7.50 |
+| Grid, 1,000 MiB, limited links | 5.11, 5.25, 5.14 | 6.13, 5.35, 5.21 | 14.4, 5.32, 5.19 | 44.9, 31.9, 26.8 |
+
+| Read, MiB/s | leasefs | 0.2.0 | d7df6d7 | CephFS |
+| --- | --- | --- | --- | --- |
+| Segmented, 8 GiB, loopback | 3,460, 2,860, 3,750 | 3,080, 2,730, 3,780 | 4,640, 2,960, 4,050 | 3,610, 863, 3,130 |
+| Strided, 4 GiB, loopback | 2,800, 2,380, 3,380 | 4,170, 2,500, 3,390 | 4,050, 2,310, 3,650 | 2,940, 1,500, 2,810 |
+| Grid, 1 GiB, loopback | 2,260, 1,750, 2,800 | 3,160, 1,860, 2,500 | 2,950, 1,690, 2,860 | 1,200, 1,250, 2,310 |
+| Segmented, 1,000 MiB, limited links | 360, 355, 344 | 351, 357, 359 | 361, 320, 346 | 217, 223, 236 |
+| Strided, 1,000 MiB, limited links | 344, 358, 348 | 346, 338, 353 | 349, 352, 344 | 214, 219, 243 |
+| Grid, 1,000 MiB, limited links | 339, 340, 342 | 329, 336, 350 | 340, 338, 345 | 217, 218, 222 |
 
 ### 128 ranks on one mount
 
