@@ -7,7 +7,7 @@ Each descriptor had its own layout, stamp lease, space grant, batches and commit
 
 ## Decision
 
-[docs/design/protocol.md](../docs/design/protocol.md#shared-layouts) has the rules. `SharedHandle` owns the layout and replaces it after a lost lease, `WriteStream` is one descriptor's state in the
+[docs/design/client-writes.md](../docs/design/client-writes.md#shared-layouts) has the rules. `SharedHandle` owns the layout and replaces it after a lost lease, `WriteStream` is one descriptor's state in the
 `Writer`, and `RequestSharer` combines identical requests.
 
 | Question | Chosen | Rejected, not built |

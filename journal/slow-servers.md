@@ -10,7 +10,7 @@ There were three verdicts (disk, link, late heartbeats), and each was all or not
 
 A server *loses time* while writes wait for it and its replicas lag behind their peers: each second, less what the median server would have needed for the same bytes.
 Replicas move once that sum exceeds the cost of a move, and the server keeps the share that its mean rate supports. This is the ski-rental rule: nobody knows whether a slowdown
-will last, and waiting until the loss equals the price bounds the regret of both errors. [protocol.md](../docs/design/protocol.md#repair-drain-and-rebalance) has the terms.
+will last, and waiting until the loss equals the price bounds the regret of both errors. [protocol.md](../docs/design/protocol.md#failure-detection) has the terms.
 
 ## Options
 

@@ -6,7 +6,7 @@ the build in `LEASEFS_BUILD`. They take a first seed and a seed count, and print
 ## Finds
 
 1. **Each restart of a target adds another budget of copies.** A regression of 0d15107. It breaks the budget of concurrent copies in
-   docs/design/protocol.md, "Repair, drain and rebalance". [Cause and test](../bugs/target-restart-exceeds-copy-budget.md).
+   docs/design/repair.md, "Repair, drain and rebalance". [Cause and test](../bugs/target-restart-exceeds-copy-budget.md).
    `restarts_exceed_copy_budget.py` prints 12, 24, 36 and 48 copies. Controls: 12 without a restart, and 12 throughout at 4a339d2.
 2. **A scrub logs a deleted replica as damaged.** Also at 4a339d2. It breaks no promise; only the log is wrong.
    [Cause and test](../bugs/scrub-logs-deleted-replica-as-damaged.md). `scrub_during_moves.py` showed it in 4 of 4 runs. Control: the test without deletions.

@@ -3,7 +3,7 @@
 No find loses saved data or returns wrong bytes. Each test is in `tests/cluster`, and its passing parameter is the control.
 Find 4 is a regression: 8280f62 passed its test in three runs. That release fails the other tests too.
 
-## 1. Copies without a source stop all repairs (CO36; "Repairs have their own budget" in docs/design/protocol.md)
+## 1. Copies without a source stop all repairs (CO36; "Repairs have their own budget" in docs/design/repair.md)
 
 - After a restore, the operator drains a lost server, as step 4 says. If large files were deleted after the backup, the intact files with higher ids
   keep one copy, in one run for the whole 11 minutes of observation. Their repair finishes within 3 s once the deleted files are removed.
