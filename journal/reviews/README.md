@@ -7,7 +7,7 @@ and the leads that it had no time for. The short ids there, such as M8 or CO26, 
 [capacities](capacities.md), [checkpoints](checkpoints.md), [chronicles](chronicles.md), [clocks](clocks.md), [commands](commands.md), [connectors](connectors.md),
 [copies](copies.md), [counts](counts.md), [delegated-decoding](delegated-decoding.md), [descriptors](descriptors.md), [exits](exits.md), [finishes](finishes.md),
 [growths](growths.md), [handovers](handovers.md), [histories](histories.md), [history](history.md), [interception](interception.md), [inventories](inventories.md), [jobs](jobs.md),
-[ledgers](ledgers.md), [libraries](libraries.md), [lineages](lineages.md), [log-encoding](log-encoding.md), [loss-states](loss-states.md), [marks](marks.md),
+[last-fixes](last-fixes.md), [ledgers](ledgers.md), [libraries](libraries.md), [lineages](lineages.md), [log-encoding](log-encoding.md), [loss-states](loss-states.md), [marks](marks.md),
 [migration](migration.md), [migration-interactions](migration-interactions.md), [mount](mount.md), [mounts](mounts.md), [moves](moves.md), [notices](notices.md),
 [operator](operator.md), [outages](outages.md), [pages](pages.md), [pending-writes](pending-writes.md), [prefetching](prefetching.md),
 [probes-grants-and-fsync](probes-grants-and-fsync.md), [procedures](procedures.md), [programs](programs.md), [promises](promises.md), [purges](purges.md), [racks](racks.md),
