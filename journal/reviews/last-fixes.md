@@ -44,3 +44,10 @@ With the legacy provider or an engine, the connection works, but the process loa
 | 1c0cb055 | Confirmed: the library needs no shared OpenSSL and no glibc after 2.34. No package was built. |
 | 4e1758ea | Only read: all three replies with a grant pass the check. A recall that overtakes the delayed reply is repeated by the maintenance task. |
 | 223c16ce | Only read: an overdue layout counts as pending for the whole file, so no answer becomes wrong. The changed test keeps its assertions. Its 10 ms step is needed because the checks no longer wait, and its 100 ms reflects that a layout stays pending until its answer arrives. |
+
+## What became of the finds
+
+1. Fixed: a mount sends CHECKPENDING during the recall too. The rule for overdue layouts already limits the wait for a paused writer to one timeout. On an idle machine, 12 runs of the tester's case took 0.21 to 0.31 s.
+   Before the change, 3 of 12 took 2.1 to 8.4 s; none failed in either set. Writers that each answer just before the timeout can still delay a recall. The case is a race, and has no regression test.
+2. Both packages now have OpenSSL's copyright file and the text of its license.
+3. Corrected. The other finds remain.

@@ -79,9 +79,6 @@ class StoreCheck final : public Precondition {
 Task<Result<bool>> is_range_idle(FuseHandle& handle, ByteRange range) {
   const std::shared_ptr<client::File> file = handle.file;
   if (!file) co_return make_error(ErrorCode::kBadHandle, "the handle is closed");
-  // The recall of a size pin has a deadline, so it must not wait for other clients' answers.
-  const auto pin = handle.inode->last_page.pinned_size.pin;
-  if (pin && pin->state == client::SizePin::State::kRecalled) co_return false;
   co_return co_await file->is_range_idle(range);
 }
 
