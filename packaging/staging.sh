@@ -19,6 +19,9 @@ install_products() {
   install -D -m 644 -t "$1/share/doc/leasefs/examples/mpi_checkpoint" \
     "$packaging_directory"/../examples/mpi_checkpoint/*
   install -D -m 644 -t "$1/share/leasefs/monitoring" "$packaging_directory"/monitoring/*
+  # libleasefs contains OpenSSL, whose copyright file refers to the text of the Apache license.
+  install -D -m 644 /usr/share/doc/libssl-dev/copyright "$1/share/doc/leasefs/licenses/openssl.txt"
+  install -m 644 /usr/share/common-licenses/Apache-2.0 "$1/share/doc/leasefs/licenses"
 }
 
 # Prints the paths of the program and the shared libraries below the prefix $1.
