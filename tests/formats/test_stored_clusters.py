@@ -49,7 +49,7 @@ def open_fixture(start_cluster, work_directory, version, load_metadata):
 
 
 @pytest.mark.parametrize("load_metadata", [load_journal_keys, restore_backup])
-@pytest.mark.parametrize("version", [1, 2, 3, 4, 5, 6])
+@pytest.mark.parametrize("version", [1, 2, 3, 4, 5, 6, 7])
 def test_stored_cluster_has_its_content_on_every_mirror(
         start_cluster, work_directory, version, load_metadata):
     cluster, expected = open_fixture(start_cluster, work_directory, version, load_metadata)
