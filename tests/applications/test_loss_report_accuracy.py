@@ -30,11 +30,6 @@ FORK_WITH_MAPPING = (
     "os.read(pipe[0], 1); os._exit(0)")
 
 
-def mark_failure(*values, reason: str, strict: bool = True):
-    return pytest.param(*values, marks=pytest.mark.xfail(strict=strict, raises=AssertionError,
-                                                         reason=reason))
-
-
 def list_holders(cluster, path: str) -> list[dict]:
     return cluster.run_json_command("layout", path)["holders"]
 

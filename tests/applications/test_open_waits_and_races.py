@@ -47,10 +47,6 @@ os._exit(0)
 """
 
 
-def expect_failure(reason: str, strict: bool = True) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=strict, raises=AssertionError, reason=reason)
-
-
 def run_concurrently(*calls: tuple[float, Callable[[], object]]) -> None:
     """Each of `calls` is a delay in seconds and a function, and gets its own thread."""
     def run_call(call: tuple[float, Callable[[], object]]) -> None:
