@@ -122,3 +122,8 @@ The guess that stalls cause false verdicts was wrong. The sampled logs of 2,667 
 At that load, a sleep ended at most 0.12 s late, an `fdatasync` took at most 0.39 s, and the start of a program 1.0 s, in 3,159 samples each.
 So the tests that remain exposed are those that start a program within a short interval.
 A switch that turns off the idle commits for tests was built and dropped, because few tests needed it.
+
+The failure of `SaveWaitsForARunningOneInsteadOfDisplacingIt` at c5cb7b70 is reproduced by a pause of etcd for 3.5 s, which exceeds a call's timeout. The test took that error for a displaced save, and now repeats both saves after it.
+
+After these changes, three runs of the system tests passed beside other loads. So did `.ci/run`, in 1,060 s with cold lint caches and other work on the machine, and at 40b4951a in 812 s with most caches warm.
+There `make test` took 727 s beside the other steps.

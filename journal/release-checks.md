@@ -85,3 +85,8 @@ directory exists; the owner of the checkpoint directory; and `metadata forget`, 
 
 The help listed `--erasure-coding`, which a release refuses, and now hides it. One observation remains: if the metadata servers stop immediately after
 `umount`, the mount's daemon stays for `operation_timeout` while it tries to disconnect. The .deb and the systemd units were not tried.
+
+## After the last fix
+
+On commit 2786bed9, pjdfstest on one mount, fsx, IOR and mdtest passed again with both settings of `trust_clock`. The [independent recorded histories](reviews/racks.md) ran again with their four profiles,
+and found no violation in 96,202 calls under 72 faults. TLS was off in both. ThreadSanitizer, the mutants, `make demo` and the runs on separate machines used earlier commits, without `find`, `purge` and TLS.

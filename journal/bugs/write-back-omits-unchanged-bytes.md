@@ -38,6 +38,6 @@ With the answer ignored, `test_concurrent_write_backs_of_one_page_save_each_stor
 busy machine cannot make the other mount miss the query's timeout. The random simulation has no write-backs, and so no CHECKPENDING.
 
 **A paused writer.** At first each request waited for the query's timeout again, so the recall of a size pin missed its deadline behind an `msync` of 12 pages, and the last page's store was lost with `EIO`.
-Now a layout that has missed one timeout counts as pending until it answers. That alone would not bound the delay by a slow writer, or by several that pause in turn. So a mount also sends no query during the recall of its pin.
-The recall then waits for at most the two rounds of a running request, and the timeout fell from 10% to 5% of a lease so that those take a tenth of a lease.
+Now a layout that has missed one timeout counts as pending until it answers. That does not bound the delay by a slow writer, or by several that pause in turn. Sending no query during the recall of a pin did, but was removed:
+its byte-wise write-backs [missed the deadline without any fault](../reviews/last-fixes.md). A request waits for up to two rounds, and the timeout fell from 10% to 5% of a lease so that those take a tenth of a lease.
 `WriterThatDoesNotAnswerCountsAsPendingAndKeepsItsWrites` now advances the time between its checks, which no longer wait, and lets the late answer arrive before the last one.
