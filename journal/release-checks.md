@@ -89,4 +89,6 @@ The help listed `--erasure-coding`, which a release refuses, and now hides it. O
 ## After the last fix
 
 On commit 2786bed9, pjdfstest on one mount, fsx, IOR and mdtest passed again with both settings of `trust_clock`. The [independent recorded histories](reviews/racks.md) ran again with their four profiles,
-and found no violation in 96,202 calls under 72 faults. TLS was off in both. ThreadSanitizer, the mutants, `make demo` and the runs on separate machines used earlier commits, without `find`, `purge` and TLS.
+and found no violation in 96,202 calls under 72 faults. TLS was off in both. The mutants and the runs on separate machines used earlier commits, without `find`, `purge` and TLS.
+
+On 43661478, `.ci/run` passed in 778 s, `make test-quick` took 67 s, `make demo` ran from a clean clone, and the unpacked tarball verified the three patterns through a mount. [ThreadSanitizer](thread-sanitizer.md#tls-and-find) ran on the new features.

@@ -68,3 +68,9 @@ the kernel's accesses through io_uring are not instrumented.
 `ReplicaStore::update_index()` changes an index in place if `use_count()` is 1, and worker threads drop
 references to it. That load is relaxed, so the C++ memory model does not order the worker's reads before
 the change. No run reported it, and it is unchanged.
+
+## TLS and `find`
+
+At 43661478, `rpc_test` and 30 of the 31 system tests of encryption, `find` and write-backs passed without a report. `test_checkpoint_survives_a_killed_data_server_and_a_failover` hung or failed in nearly every run, in the forked
+workers of `bench checkpoint`. They report a lock-order inversion at OpenSSL's guard, and the debugger shows an I/O thread inside a failed check of the deadlock detector itself, which counts 64 recursive locks.
+The inferred cause: the child of a `fork` resets that guard's lock by assignment, so the detector believes that it is still held. The test passed 6 of 6 runs with `detect_deadlocks=0` in `TSAN_OPTIONS`, and 42 of 42 without a sanitizer.
