@@ -127,3 +127,6 @@ The failure of `SaveWaitsForARunningOneInsteadOfDisplacingIt` at c5cb7b70 is rep
 
 After these changes, three runs of the system tests passed beside other loads. So did `.ci/run`, in 1,060 s with cold lint caches and other work on the machine, and at 40b4951a in 812 s with most caches warm.
 There `make test` took 727 s beside the other steps.
+
+At 678e2d8e a history failed in its fault injector, which sent `SIGSTOP` to a client that no longer existed. Another fault had killed a library client 1.8 s before, and its recorder had probably reaped it between the listing
+and the signal. The injector now skips such a process.

@@ -7,12 +7,14 @@ data server fault ends only when redundancy is full again, which is the limit of
 import concurrent.futures
 import contextlib
 import errno
+import os
 import random
+import signal
 import threading
 import time
 
 from support import failures
-from support.processes import kill_processes, list_child_processes, pause_process, wait_until
+from support.processes import kill_processes, list_child_processes, wait_until
 from support.protocol import Protocol
 
 
@@ -294,11 +296,20 @@ class ClientFaults(FaultGroup):
             self._recording.kill_and_restart_recorder(self.random.choice(names))
 
     def inject_pause(self, name):
-        with contextlib.ExitStack() as stack:
-            for pid in self._list_client_processes(name):
-                # A recorder that waits for a write-back cannot stop while its mount is stopped.
-                stack.enter_context(pause_process(pid, waits_for_stop=False))
+        def send_signal(signal_number):
+            for pid in pids:
+                # A recorder reaps a client that inject_kill() has killed at any time.
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal_number)
+
+        pids = self._list_client_processes(name)
+        try:
+            # A recorder that waits for a write-back cannot stop while its mount is stopped.
+            send_signal(signal.SIGSTOP)
             self.wait_briefly()
+        finally:
+            pids.reverse()
+            send_signal(signal.SIGCONT)
 
     def inject_partition(self, name):
         with self.cluster.isolate_node(name):
