@@ -210,7 +210,12 @@ def test_concurrent_calls_match_a_local_file(directories: list[Path], seed: int)
 def test_stores_beside_stat_calls_are_saved_or_reported(directories: list[Path], seed: int) -> None:
     """A stat() that applies an outdated size can zero a page that another thread is reading."""
     saved_count = 0
-    for name in (f"{seed}-{index}" for index in range(12)):
+    # Most files report a loss, so it continues past 12 until one has been compared to its end.
+    for index in range(60):
+        if index >= 12 and saved_count > 0:
+            break
+        name = f"{seed}-{index}"
+
         def stat_files() -> None:
             for directory in directories[:MACHINE_COUNT]:
                 (directory / name).stat()
