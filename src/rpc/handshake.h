@@ -15,7 +15,7 @@ namespace leasefs::rpc {
 // Raise it in each release that changes the meaning of a message: programs with different versions
 // refuse each other. The sizes of Hello and Challenge, and the position of each magic, never
 // change.
-constexpr int kProtocolVersion = 3;
+constexpr int kProtocolVersion = 4;
 
 // "leasefs", and the character '0' + the protocol version.
 using Magic = std::array<char, 8>;

@@ -34,7 +34,7 @@ namespace leasefs::metadata {
 
 // Raise it in each release that adds a stored field or mutation: an older server would ignore an
 // unknown field, and then lead or save a snapshot without it. All earlier versions are read.
-inline constexpr uint32_t kFormatVersion = 7;
+inline constexpr uint32_t kFormatVersion = 8;
 
 // Returns a pointer to the value of `key` in `map`, or null.
 template <typename Map, typename Key>
