@@ -26,6 +26,8 @@ constexpr std::pair<ErrorCode, int> kErrnoValues[] = {
     {ErrorCode::kNoSpace, EDQUOT},  // That of a local disk.
     {ErrorCode::kQuotaExceeded, EDQUOT},
     {ErrorCode::kCrossDevice, EXDEV},
+    {ErrorCode::kTooManyLinks, EMLINK},
+    {ErrorCode::kTooManyLocks, ENOLCK},
     {ErrorCode::kFileTooLarge, EFBIG},
     {ErrorCode::kNoAttribute, ENODATA},
     {ErrorCode::kWouldBlock, EAGAIN},

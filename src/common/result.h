@@ -40,6 +40,8 @@ enum class ErrorCode : uint32_t {
   kTextBusy = 30,
   kQuotaExceeded = 33,
   kCrossDevice = 34,
+  kTooManyLinks = 35,
+  kTooManyLocks = 36,
   // Transport errors. The peer may or may not have executed the request.
   kDisconnected = 40,
   kTimeout = 41,
