@@ -107,9 +107,16 @@ EXPORT void* mmap(void* address, size_t length, int protection, int flags, int d
   return (void*)syscall(SYS_mmap, address, length, protection, flags, descriptor, offset);
 }
 
+// Returns false, with errno set, if a signal has interrupted the call.
+static bool prepare_transfer(int source) {
+  if (update_cached_size(source) != EINTR) return true;
+  errno = EINTR;
+  return false;
+}
+
 EXPORT ssize_t copy_file_range(int source, off64_t* source_offset, int target,
                                off64_t* target_offset, size_t length, unsigned flags) {
-  update_cached_size(source);
+  if (!prepare_transfer(source)) return -1;
   return next_copy_file_range != NULL
              ? next_copy_file_range(source, source_offset, target, target_offset, length, flags)
              : syscall(SYS_copy_file_range, source, source_offset, target, target_offset, length,
@@ -117,14 +124,14 @@ EXPORT ssize_t copy_file_range(int source, off64_t* source_offset, int target,
 }
 
 EXPORT ssize_t sendfile(int target, int source, off_t* offset, size_t length) {
-  update_cached_size(source);
+  if (!prepare_transfer(source)) return -1;
   return next_sendfile != NULL ? next_sendfile(target, source, offset, length)
                                : syscall(SYS_sendfile, target, source, offset, length);
 }
 
 EXPORT ssize_t splice(int source, off64_t* source_offset, int target, off64_t* target_offset,
                       size_t length, unsigned flags) {
-  update_cached_size(source);
+  if (!prepare_transfer(source)) return -1;
   return next_splice != NULL
              ? next_splice(source, source_offset, target, target_offset, length, flags)
              : syscall(SYS_splice, source, source_offset, target, target_offset, length, flags);
@@ -134,7 +141,7 @@ EXPORT int statx(int descriptor, const char* restrict path, int flags, unsigned 
                  struct statx* restrict status) {
   // With a name, the lookup updates the size.
   const int cached_flags = AT_EMPTY_PATH | AT_STATX_DONT_SYNC;
-  if ((flags & cached_flags) == cached_flags) update_cached_size(descriptor);
+  if ((flags & cached_flags) == cached_flags) update_cached_size_uninterruptibly(descriptor);
   return next_statx != NULL ? next_statx(descriptor, path, flags, fields, status)
                             : (int)syscall(SYS_statx, descriptor, path, flags, fields, status);
 }
@@ -148,7 +155,7 @@ EXPORT int statx(int descriptor, const char* restrict path, int flags, unsigned 
 
 EXPORT int ioctl(int descriptor, unsigned long command, ...) {
   READ_OPTIONAL_ARGUMENT(argument, command);
-  if (command == FIONREAD) update_cached_size(descriptor);
+  if (command == FIONREAD) update_cached_size_uninterruptibly(descriptor);
   return next_ioctl != NULL ? next_ioctl(descriptor, command, argument)
                             : (int)syscall(SYS_ioctl, descriptor, command, argument);
 }
@@ -166,7 +173,7 @@ static bool is_lock_relative_to_end(int command, const struct flock* lock) {
 
 EXPORT int fcntl(int descriptor, int command, ...) {
   READ_OPTIONAL_ARGUMENT(argument, command);
-  if (is_lock_relative_to_end(command, argument)) update_cached_size(descriptor);
+  if (is_lock_relative_to_end(command, argument)) update_cached_size_uninterruptibly(descriptor);
   return next_fcntl != NULL ? next_fcntl(descriptor, command, argument)
                             : (int)syscall(SYS_fcntl, descriptor, command, argument);
 }

@@ -36,22 +36,28 @@ int send_request(int descriptor, struct leasefs_intercept_request* request) {
   return start_time <= request->time && request->time <= read_clock() ? 0 : ENOTTY;
 }
 
-static bool send_size_request(int descriptor, enum leasefs_intercept_operation operation) {
+static int send_size_request(int descriptor, enum leasefs_intercept_operation operation) {
   const int saved_errno = errno;
   struct OpenFile file;
   struct leasefs_intercept_request request = {.operation = operation};
-  int error_number = identify_file(descriptor, &file) ? EINTR : ENOTTY;
-  while (error_number == EINTR) error_number = send_request(descriptor, &request);
+  const int error_number =
+      identify_file(descriptor, &file) ? send_request(descriptor, &request) : ENOTTY;
   errno = saved_errno;
-  return error_number != ENOTTY;
+  return error_number;
 }
 
-bool update_cached_size(int descriptor) {
+int update_cached_size(int descriptor) {
   return send_size_request(descriptor, LEASEFS_INTERCEPT_UPDATE_SIZE);
 }
 
+void update_cached_size_uninterruptibly(int descriptor) {
+  while (update_cached_size(descriptor) == EINTR) {
+  }
+}
+
 void prepare_mapping(int descriptor) {
-  send_size_request(descriptor, LEASEFS_INTERCEPT_PREPARE_MAPPING);
+  while (send_size_request(descriptor, LEASEFS_INTERCEPT_PREPARE_MAPPING) == EINTR) {
+  }
 }
 
 int64_t read_clock(void) {

@@ -37,9 +37,11 @@ static inline uint64_t compute_file_key(const struct OpenFile* file) {
 // another file system.
 int send_request(int descriptor, struct leasefs_intercept_request* request);
 
-// Call it before a system call that uses the cached size. Preserves errno. Returns false if the
-// file is on another file system.
-bool update_cached_size(int descriptor);
+// Call it before a system call that uses the cached size. Preserves errno. Returns 0 or an errno
+// value: ENOTTY for another file system, and EINTR after a signal that would interrupt a write.
+int update_cached_size(int descriptor);
+// The same for a system call that never gives EINTR.
+void update_cached_size_uninterruptibly(int descriptor);
 // The same for mmap().
 void prepare_mapping(int descriptor);
 

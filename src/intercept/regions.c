@@ -10,7 +10,6 @@
 
 enum {
   kMaxRegionCount = 32,
-  kDescriptorCount = 2,  // The region and the credits.
   kMinAllocatedSize = 16 * 1024,
   // The mount has released a region whose authorization has been expired for this long.
   kIdleTimeoutNs = 100000000,
@@ -77,9 +76,7 @@ struct Region* acquire_region(const struct OpenFile* file, uint64_t length) {
 static void unmap_region(struct Region* region) {
   STORE_RELAXED(region->key, 0);
   if (region->header != NULL) syscall(SYS_munmap, region->header, region->size);
-  if (region->credits != NULL) syscall(SYS_munmap, region->credits, region->credits_size);
   region->header = NULL;
-  region->credits = NULL;
 }
 
 void discard_region(struct Region* region) {
@@ -156,7 +153,7 @@ static bool receive_memory(int listener, struct Region* region) {
   if (connection < 0) return false;
   uint64_t id = 0;
   struct iovec payload = {&id, sizeof(id)};
-  _Alignas(struct cmsghdr) char control[CMSG_SPACE(kDescriptorCount * sizeof(int))];
+  _Alignas(struct cmsghdr) char control[CMSG_SPACE(sizeof(int))];
   struct msghdr message = {.msg_iov = &payload,
                            .msg_iovlen = 1,
                            .msg_control = control,
@@ -165,15 +162,15 @@ static bool receive_memory(int listener, struct Region* region) {
   syscall(SYS_close, connection);
   const struct cmsghdr* header = size < 0 ? NULL : CMSG_FIRSTHDR(&message);
   if (header == NULL || header->cmsg_type != SCM_RIGHTS) return false;
-  int descriptors[kDescriptorCount];
+  // The padding of `control` has room for a second one.
+  int descriptors[(sizeof(control) - CMSG_LEN(0)) / sizeof(int)];
   const size_t count = (header->cmsg_len - CMSG_LEN(0)) / sizeof(int);
   memcpy(descriptors, CMSG_DATA(header), count * sizeof(int));
-  if (count == kDescriptorCount && size == sizeof(id) && id == region->id) {
+  if (count == 1 && size == sizeof(id) && id == region->id) {
     region->header = map_shared_file(descriptors[0], &region->size);
-    region->credits = map_shared_file(descriptors[1], &region->credits_size);
   }
   for (size_t index = 0; index < count; ++index) syscall(SYS_close, descriptors[index]);
-  return region->header != NULL && region->credits != NULL;
+  return region->header != NULL;
 }
 
 // Returns 0 or an errno value.
@@ -201,13 +198,18 @@ struct Region* attach_region(const struct OpenFile* file, struct leasefs_interce
   if (region == NULL) region = acquire_idle_entry();
   if (region == NULL) return NULL;
   *error_number = request_memory(file->descriptor, request, region);
+  // Another thread may have replaced the descriptor by one of another mount.
+  struct OpenFile current_file;
+  if (*error_number == 0 &&
+      !(identify_file(file->descriptor, &current_file) && is_same_file(file, &current_file))) {
+    *error_number = EAGAIN;
+  }
   if (*error_number != 0) {
     discard_region(region);
     return NULL;
   }
   region->file = *file;
   region->may_extend = request->may_extend != 0;
-  region->is_opener = request->is_opener != 0;
   region->used_size = LEASEFS_STAGING_HEADER_SIZE;
   region->allocated_size = 0;
   STORE_RELAXED(region->max_length, leasefs_get_max_record_length(region->header->ring_size));

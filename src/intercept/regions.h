@@ -13,13 +13,10 @@ struct Region {
   uint64_t max_length;        // Of a record.
   bool is_acquired;
   bool may_extend;
-  bool is_opener;
   uint64_t id;
   struct OpenFile file;
   struct leasefs_staging_header* header;
-  struct leasefs_staging_credits* credits;
-  size_t size;  // Of the mapping at `header`.
-  size_t credits_size;
+  size_t size;       // Of the mapping at `header`.
   size_t used_size;  // An upper bound of the part of that mapping which has been written.
   size_t allocated_size;
 };

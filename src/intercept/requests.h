@@ -11,7 +11,7 @@
 #define LEASEFS_INTERCEPT_LIBRARY_NAME "libleasefs_intercept.so"
 
 // Raise it with each change of this file or of staging_format.h.
-enum { LEASEFS_INTERCEPT_VERSION = 2 };
+enum { LEASEFS_INTERCEPT_VERSION = 3 };
 
 // Of a staged write. For longer ones, the request costs less than a second copy.
 enum { LEASEFS_INTERCEPT_MAX_LENGTH = 256 * 1024 };
@@ -20,7 +20,7 @@ enum leasefs_intercept_operation {
   // Succeeds if LEASEFS_INTERCEPT_ATTACH is worth trying.
   LEASEFS_INTERCEPT_QUERY = 1,
   // Creates and authorizes a region. Before it replies, the mount connects to the caller's socket
-  // and sends `region_id` with the descriptors of the region and of the layout's credits.
+  // and sends `region_id` with the descriptor of the region's memory.
   LEASEFS_INTERCEPT_ATTACH,
   // Waits until the region can take the write.
   LEASEFS_INTERCEPT_AUTHORIZE,
@@ -43,13 +43,12 @@ struct leasefs_intercept_request {
   uint32_t operation;
   uint64_t region_id;  // Random, and chosen by the caller.
   uint64_t socket_id;  // See leasefs_make_socket_address().
+  uint64_t file_id;    // The inode number that the caller expects behind the descriptor.
   uint64_t offset;     // Of the next write.
   uint64_t length;
   uint64_t is_extending;  // It ends beyond the kernel's cached size.
   uint64_t may_extend;    // The mount may set it, and it then holds until the region ends.
-  // The mount fills in the rest.
-  int64_t time;        // The caller's clock must agree.
-  uint64_t is_opener;  // The caller's process has opened the file description.
+  int64_t time;           // The mount sets it, and the caller's clock must agree.
 };
 
 #define LEASEFS_INTERCEPT_IOCTL _IOWR(0xE7, 0x4C, struct leasefs_intercept_request)

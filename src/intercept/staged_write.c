@@ -31,9 +31,7 @@ struct WriteState {
   struct OpenFile file;
   uint64_t offset;
   uint64_t length;
-  uint64_t size_limit;  // RLIMIT_FSIZE.
-  // The range then belongs to this call, whichever way it is written.
-  bool has_advanced_file_offset;
+  int64_t start_time;  // Of `record`.
   struct leasefs_staging_call record;
 };
 
@@ -73,31 +71,21 @@ static void copy_buffers(const struct WriteState* state) {
   }
 }
 
-// Returns the new offset, or -1.
-static off_t move_file_offset(int descriptor, off_t distance) {
-  return syscall(SYS_lseek, descriptor, distance, SEEK_CUR);
-}
-
 static int read_status_flags(int descriptor) {
   return (int)syscall(SYS_fcntl, descriptor, F_GETFL);
 }
 
-// Another process can change the flags and the limit, so no call relies on an earlier one. Sets
-// `offset` and `size_limit`.
-static bool is_plain_write(struct WriteState* state) {
+// Another process can change the flags and the limit, so no call relies on an earlier one.
+static bool is_plain_write(const struct WriteState* state) {
   const struct WriteCall* call = state->call;
   const int flags = read_status_flags(call->descriptor);
   if (flags < 0 || (flags & O_ACCMODE) == O_RDONLY ||
       (flags & (O_APPEND | O_DIRECT | O_SYNC)) != 0) {
     return false;
   }
-  const off_t offset =
-      call->uses_file_offset ? move_file_offset(call->descriptor, 0) : call->offset;
-  state->offset = (uint64_t)offset;
   struct rlimit limit;
-  if (offset < 0 || syscall(SYS_getrlimit, RLIMIT_FSIZE, &limit) != 0) return false;
-  state->size_limit = limit.rlim_cur;
-  return state->offset + state->length <= state->size_limit && are_buffers_readable(call);
+  return call->offset >= 0 && syscall(SYS_getrlimit, RLIMIT_FSIZE, &limit) == 0 &&
+         state->offset + state->length <= limit.rlim_cur && are_buffers_readable(call);
 }
 
 static bool is_extending(const struct WriteState* state) {
@@ -105,36 +93,20 @@ static bool is_extending(const struct WriteState* state) {
 }
 
 static struct leasefs_intercept_request make_request(const struct WriteState* state) {
-  return (struct leasefs_intercept_request){
-      .offset = state->offset, .length = state->length, .is_extending = is_extending(state)};
-}
-
-// Takes the call's range from the file offset in one step, as write() does. That is not the range
-// of the record if another call has moved the offset meanwhile.
-static bool advance_file_offset(struct WriteState* state) {
-  const off_t end = move_file_offset(state->file.descriptor, (off_t)state->length);
-  if (end < 0) return false;
-  state->has_advanced_file_offset = true;
-  state->offset = (uint64_t)end - state->length;
-  return true;
-}
-
-static bool prepare_record(struct Region* region, struct WriteState* state) {
-  char* ring = (char*)region->header + LEASEFS_STAGING_HEADER_SIZE;
-  return state->offset + state->length <= state->size_limit &&
-         (region->may_extend || !is_extending(state)) &&
-         leasefs_prepare_record(region->header, ring, region->credits, state->offset, NULL,
-                                state->length, read_clock(), &state->record);
+  return (struct leasefs_intercept_request){.file_id = state->file.inode_number,
+                                            .offset = state->offset,
+                                            .length = state->length,
+                                            .is_extending = is_extending(state)};
 }
 
 static bool stage_record(struct Region* region, struct WriteState* state) {
-  if (!prepare_record(region, state)) return false;
-  if (state->call->uses_file_offset && !state->has_advanced_file_offset) {
-    const uint64_t prepared_offset = state->offset;
-    if (!advance_file_offset(state) ||
-        (state->offset != prepared_offset && !prepare_record(region, state))) {
-      return false;
-    }
+  if (is_extending(state) && !region->may_extend) return false;
+  char* ring = (char*)region->header + LEASEFS_STAGING_HEADER_SIZE;
+  struct leasefs_staging_credits* credits = (void*)(ring + region->header->ring_size);
+  state->start_time = read_clock();
+  if (!leasefs_prepare_record(region->header, ring, credits, state->offset, NULL, state->length,
+                              state->start_time, &state->record)) {
+    return false;
   }
   copy_buffers(state);
   if (!leasefs_publish_record(region->header, &state->record)) return false;
@@ -148,11 +120,7 @@ static bool stage_record(struct Region* region, struct WriteState* state) {
 }
 
 static enum Outcome write_to_region(struct Region* region, struct WriteState* state) {
-  // A process that is killed between two steps leaves a hole for others with the same file offset.
-  if ((state->call->uses_file_offset && !region->is_opener) ||
-      !allocate_record_pages(region, state->length)) {
-    return kNeedsSystemCall;
-  }
+  if (!allocate_record_pages(region, state->length)) return kNeedsSystemCall;
   for (int count = 0; !stage_record(region, state); ++count) {
     const bool lacks_permission = is_extending(state) && !region->may_extend;
     if (count == kMaxAuthorizationCount || (lacks_permission && !is_request_due(&state->file))) {
@@ -171,7 +139,10 @@ static enum Outcome write_to_region(struct Region* region, struct WriteState* st
 }
 
 static enum Outcome stage_write(struct WriteState* state) {
-  if (state->call->flags != 0 || state->file.has_set_id_bits) return kNeedsSystemCall;
+  if (state->call->uses_file_offset || state->call->flags != 0 || state->file.has_set_id_bits) {
+    return kNeedsSystemCall;
+  }
+  state->offset = (uint64_t)state->call->offset;
   state->length = compute_length(state->call);
   if (state->length == 0) return kNeedsSystemCall;
   struct Region* region = acquire_region(&state->file, state->length);
@@ -194,10 +165,10 @@ static enum Outcome stage_write(struct WriteState* state) {
 }
 
 // Afterwards any later write outranks this one, on every machine.
-static void wait_for_ordering(const struct leasefs_staging_call* record) {
+static void wait_for_ordering(const struct WriteState* state) {
   int64_t time = read_clock();
-  const int64_t return_time = leasefs_get_return_time(record, time);
-  for (; time < return_time; time = read_clock()) {
+  const int64_t return_time = leasefs_get_return_time(&state->record, time);
+  for (; time < return_time || time <= state->start_time; time = read_clock()) {
     const int64_t delay = return_time - time - kTimerSlackNs;
     if (delay > 0) {
       const struct timespec duration = {delay / 1000000000, delay % 1000000000};
@@ -216,20 +187,18 @@ static bool uses_cached_size(const struct WriteState* state) {
     return true;
   }
   if (!has_staged_extension(&state->file)) return false;
-  const off_t offset = state->has_advanced_file_offset ? (off_t)state->offset
-                       : call->uses_file_offset        ? move_file_offset(call->descriptor, 0)
-                                                       : call->offset;
+  const off_t offset =
+      call->uses_file_offset ? syscall(SYS_lseek, call->descriptor, 0L, SEEK_CUR) : call->offset;
   return (uint64_t)offset == state->file.cached_size;
 }
 
-// Returns the bytes that a call has not written to the file offset, unless that has moved on.
-static void restore_file_offset(const struct WriteState* state, ssize_t result) {
-  const off_t rest = (off_t)state->length - (result < 0 ? 0 : result);
-  const off_t end = (off_t)(state->offset + state->length);
-  const int descriptor = state->file.descriptor;
-  if (rest == 0 || move_file_offset(descriptor, 0) != end) return;
-  const off_t offset = move_file_offset(descriptor, -rest);
-  if (offset >= 0 && offset != end - rest) move_file_offset(descriptor, rest);
+static enum Outcome prepare_system_call(const struct WriteState* state) {
+  if (!uses_cached_size(state)) return kNeedsSystemCall;
+  const int error_number = update_cached_size(state->file.descriptor);
+  if (error_number == EINTR) return kInterrupted;
+  if (error_number == ENOTTY) record_foreign_file(&state->file);
+  record_staged_extension(&state->file, 0);  // The file may have been truncated.
+  return kNeedsSystemCall;
 }
 
 bool try_staged_sync(int descriptor, int* result) {
@@ -250,36 +219,16 @@ bool try_staged_sync(int descriptor, int* result) {
 }
 
 bool try_staged_write(const struct WriteCall* call, ssize_t* result) {
-  int error_number = errno;
+  const int saved_errno = errno;
   struct WriteState state = {.call = call};
-  if (!identify_file(call->descriptor, &state.file) || is_foreign_file(&state.file)) {
-    errno = error_number;
-    return false;
+  enum Outcome outcome = kNeedsSystemCall;
+  if (identify_file(call->descriptor, &state.file) && !is_foreign_file(&state.file)) {
+    pthread_testcancel();
+    outcome = stage_write(&state);
+    if (outcome != kStaged && outcome != kInterrupted) outcome = prepare_system_call(&state);
   }
-  pthread_testcancel();
-  const enum Outcome outcome = stage_write(&state);
-  if (outcome == kStaged) {
-    wait_for_ordering(&state.record);
-    *result = (ssize_t)state.length;
-    errno = error_number;
-    return true;
-  }
-  const bool has_ended = outcome == kInterrupted || state.has_advanced_file_offset;
-  if (outcome == kInterrupted) {
-    *result = -1;
-    error_number = EINTR;
-  } else {
-    if (uses_cached_size(&state)) {
-      if (!update_cached_size(call->descriptor)) record_foreign_file(&state.file);
-      record_staged_extension(&state.file, 0);  // The file may have been truncated.
-    }
-    if (state.has_advanced_file_offset) {
-      *result = syscall(SYS_pwritev, call->descriptor, call->buffers, call->buffer_count,
-                        state.offset, 0L);
-      if (*result < 0) error_number = errno;
-    }
-  }
-  if (state.has_advanced_file_offset) restore_file_offset(&state, *result);
-  errno = error_number;
-  return has_ended;
+  if (outcome == kStaged) wait_for_ordering(&state);
+  *result = outcome == kStaged ? (ssize_t)state.length : -1;
+  errno = outcome == kInterrupted ? EINTR : saved_errno;
+  return outcome != kNeedsSystemCall;
 }

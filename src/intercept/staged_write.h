@@ -1,4 +1,5 @@
-// Performs a write call through a region, if that has the result of its system call.
+// Performs a write call through a region, if that has the result of its system call. That excludes
+// calls which use the file offset: no single step could both advance it and publish the record.
 #pragma once
 
 #include <stdbool.h>

@@ -40,11 +40,17 @@ class RecordWriter:
                    for index in range(MAX_SERIES_LENGTH))
 
     def overwrite_shared_memory(self, byte: int | None) -> None:
-        """Fills the region and the credits with `byte`, or with random bytes."""
+        """Fills the regions with `byte`, or with random bytes."""
         self.write_series()
         for address, size in list_shared_ranges(os.getpid()) * 20:
             content = os.urandom(size) if byte is None else bytes([byte]) * size
             ctypes.memmove(address, content, size)
+
+    def overwrite_credits(self) -> None:
+        """Zeroes the first word of each mapping, and the one that follows a ring."""
+        for address, size in list_shared_ranges(os.getpid()):
+            ctypes.memset(address, 0, 8)
+            ctypes.memset(address + size - 3072, 0, 8)
 
     def corrupt_head(self) -> None:
         """Has no effect if the authorization has expired meanwhile."""

@@ -2,6 +2,8 @@
 
 import errno
 import os
+import random
+import select
 import signal
 import subprocess
 from pathlib import Path
@@ -23,9 +25,10 @@ from support.interception import (LIBRARY, add_interception, count_write_calls, 
 from support.processes import wait_until
 
 
-def start_writer(path: Path) -> subprocess.Popen:
+def start_writer(path: Path, **variables: str) -> subprocess.Popen:
     """The interpreter's `writer` is a RecordWriter, which has a region."""
-    environment = {**add_interception(os.environ), "PYTHONPATH": str(REPOSITORY / "tests")}
+    environment = {**add_interception(os.environ), "PYTHONPATH": str(REPOSITORY / "tests"),
+                   **variables}
     interpreter = start_interpreter(path, env=environment)
     execute_successfully(interpreter, "from applications.record_writer import *",
                          "writer = RecordWriter(descriptor); writer.write_series()")
@@ -91,12 +94,12 @@ def test_idle_writer_is_committed_and_keeps_no_memory_of_the_mount(machines):
     daemon_id = machines.mounts[0].process.pid
     remote_path = machines.paths[1] / "file"
     with start_writer(machines.paths[0] / "file") as writer:
-        assert len(list_shared_ranges(writer.pid)) >= 2
-        wait_until(lambda: len(list_shared_ranges(daemon_id)) == 1, "only the credits are mapped")
+        assert list_shared_ranges(writer.pid)
+        wait_until(lambda: not list_shared_ranges(daemon_id), "the region is unmapped")
         record_count = wait_until(lambda: count_valid_records(remote_path), "a commit by age")
         execute_successfully(writer, f"assert writer.record_count == {record_count}",
                              "writer.write_series()")
-    wait_until(lambda: not list_shared_ranges(daemon_id), "the credits are unmapped")
+    wait_until(lambda: not list_shared_ranges(daemon_id), "the new region is unmapped")
     assert count_valid_records(remote_path) > record_count
 
 
@@ -143,6 +146,76 @@ def test_process_that_overwrites_its_memory_loses_no_write_of_another(machines):
                 assert os.pread(descriptor, len(expected), first_index * RECORD_SIZE) == expected
 
 
+def test_stray_store_does_not_reorder_the_writes_of_another_process(machines):
+    path = machines.paths[0] / "file"
+    with start_writer(path) as faulty_writer, start_writer(path) as writer:
+        execute_successfully(faulty_writer, "os.close(descriptor)")
+        for offset in range(0, 800, 8):
+            execute_successfully(writer, f"os.pwrite(descriptor, b'previous', {offset})")
+            execute_successfully(faulty_writer, "writer.overwrite_credits()")
+            execute_successfully(writer, f"os.pwrite(descriptor, b'expected', {offset})")
+    assert (machines.paths[1] / "file").read_bytes()[:800] == b"expected" * 100
+
+
+def test_later_staged_write_of_another_process_wins(machines):
+    path = machines.paths[0] / "file"
+    with start_writer(path) as first_writer, start_writer(path) as second_writer:
+        for index in range(400):
+            execute_successfully(random.choice([first_writer, second_writer]),
+                                 f"os.pwrite(descriptor, b'%8d' % {index} * 4, {8 * index})")
+    assert (machines.paths[1] / "file").read_bytes()[:3200] == b"".join(
+        b"%8d" % index for index in range(400))
+
+
+def test_crash_does_not_take_back_the_result_of_seek_end(machines):
+    with start_writer(machines.paths[0] / "file") as writer, \
+            start_writer(machines.paths[0] / "file") as seeker:
+        send_line(writer, "for _ in range(200000): writer.write_record()")
+        execute_successfully(seeker, "size = os.lseek(descriptor, 0, os.SEEK_END)",
+                             "size = os.lseek(descriptor, 0, os.SEEK_END); "
+                             f"os.kill({machines.mounts[0].process.pid}, 9)")
+        saved_size = (machines.paths[1] / "file").stat().st_size
+        execute_successfully(seeker, f"assert size <= {saved_size}, size")
+
+
+@pytest.mark.parametrize("call", ["os.copy_file_range(descriptor, target, 100, 0, 0)",
+                                  "os.pwritev(descriptor, [b'end'], 0, os.RWF_APPEND)"],
+                         ids=["copy", "append"])
+def test_sigint_ends_the_wait_for_the_size(machines, call):
+    with start_writer(machines.paths[0] / "file") as writer:
+        execute_successfully(
+            writer, "import signal; target = os.open(sys.argv[1] + '2', os.O_WRONLY | os.O_CREAT)",
+            "def handle_signal(*_): raise OSError(errno.ECANCELED, 'SIGINT')",
+            "signal.signal(signal.SIGINT, handle_signal); writer.write_series()")
+        machines.cluster.pause_node("mds0")
+        try:
+            send_line(writer, call)
+            wait_until(lambda: "request_wait" in Path(f"/proc/{writer.pid}/wchan").read_text(),
+                       "the call waits for the mount")
+            writer.send_signal(signal.SIGINT)
+            assert select.select([writer.stdout], [], [], 30)[0]
+            assert read_result(writer) == "ECANCELED"
+        finally:
+            os.kill(machines.cluster.get_pid("mds0"), signal.SIGCONT)
+
+
+def test_rate_limit_ends_staging_beside_another_job(machines):
+    path = machines.paths[0] / "file"
+    with start_writer(path, SLURM_JOB_ID="1") as limited_writer, \
+            start_writer(path, SLURM_JOB_ID="2") as writer:
+        execute_successfully(writer, "import select")
+        send_line(writer, "while not select.select([sys.stdin], [], [], 0.0001)[0]: "
+                          "os.pwrite(descriptor, b'data', 0)")
+        execute_successfully(limited_writer, "from support.interception import is_write_staged",
+                             "import time; deadline = time.monotonic() + 30")
+        send_line(limited_writer,
+                  "while any([is_write_staged(descriptor, b'data', 4) for _ in range(2000)]): "
+                  "assert time.monotonic() < deadline")
+        machines.cluster.run_command("qos", "set", "--job", 1, "--max-rate", "1M")
+        assert read_result(limited_writer) == "ok"
+        assert execute_line(writer, "pass") == "ok"
+
+
 def test_malformed_record_fails_its_descriptor_and_marks_the_file(machines):
     path = machines.paths[0] / "file"
     (machines.paths[0] / "checkpoint").write_bytes(b"good")
@@ -167,14 +240,10 @@ def test_writes_fail_after_the_crash_of_the_mount(machines):
 def test_quota_refuses_a_write_and_saves_the_earlier_ones(machines):
     machines.cluster.run_command("quota", "set", "--directory", "/", "--bytes", "3M")
     with start_writer(machines.paths[0] / "file") as writer:
-        execute_successfully(writer, "os.lseek(descriptor, 0, os.SEEK_END)")
-        assert execute_line(writer, "for index in range(writer.record_count, 10**6): "
-                            "os.write(descriptor, make_record(index))") == "EDQUOT"
-        execute_successfully(writer,
-                             "assert os.lseek(descriptor, 0, os.SEEK_CUR) == index * RECORD_SIZE",
-                             "os.close(descriptor)")
+        assert execute_line(writer, "while True: writer.write_record()") == "EDQUOT"
+        execute_successfully(writer, "os.close(descriptor)")
         record_count = count_valid_records(machines.paths[1] / "file")
-        execute_successfully(writer, f"assert index == {record_count}")
+        execute_successfully(writer, f"assert writer.record_count == {record_count}")
         assert 3000 < record_count <= (3 << 20) / RECORD_SIZE
         assert count_write_calls(writer.pid) < record_count / 2
 

@@ -36,7 +36,7 @@ def is_write_staged(descriptor: int, data: bytes, offset: int) -> bool:
 
 
 def list_shared_ranges(process_id: int) -> list[tuple[int, int]]:
-    """Returns the addresses and sizes of the regions and credits that a process has mapped."""
+    """Returns the addresses and sizes of the regions that a process has mapped."""
     ranges = re.findall(r"(?m)^(\w+)-(\w+) .*memfd:leasefs-staging",
                         Path(f"/proc/{process_id}/maps").read_text())
     return [(int(start, 16), int(end, 16) - int(start, 16)) for start, end in ranges]

@@ -114,22 +114,26 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
 
   Task<std::shared_ptr<StagingBuffer>> authorize_buffer(const StagingRequest& request) override {
     const std::shared_ptr<Cursor> cursor = cursor_;
-    const auto may_write = [this] { return !is_closed_ && !has_lost_locks(); };
-    if (!request_.write() || shared_->is_append() || !may_write() || is_rate_limited())
-      co_return nullptr;
+    if (!request_.write() || is_closed_) co_return nullptr;
+    Writer& writer = cursor->handle->get_writer();
+    // The request of another descriptor would renew the buffers that a refusal leaves attached.
+    const auto release_if_refused = [&] {
+      const bool is_refused =
+          is_closed_ || has_lost_locks() || shared_->is_append() || is_rate_limited();
+      if (is_refused) writer.release_buffers(cursor->stream, std::nullopt);
+      return is_refused;
+    };
+    if (release_if_refused()) co_return nullptr;
     ActivityRecorder& activity = session_.get_activity();
     cursor->stream.set_staged_call_observer(
         [&activity, label = label_](uint64_t call_count, uint64_t byte_count) {
           activity.record_calls(label, pb::CALL_WRITE, call_count, byte_count, 0s);
         });
     const LocalTime start_time = session_.get_runtime().get_time();
-    Writer& writer = cursor->handle->get_writer();
     auto buffer = co_await writer.authorize_buffer(cursor->stream, request);
     activity.record_calls(label_, pb::CALL_WRITE, 0, 0,
                           session_.get_runtime().get_time() - start_time);
-    if (may_write()) co_return buffer;
-    writer.release_buffers(cursor->stream, std::nullopt);
-    co_return nullptr;
+    co_return release_if_refused() ? nullptr : buffer;
   }
 
   void release_buffer(size_t lane_index) override {

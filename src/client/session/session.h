@@ -37,7 +37,7 @@ struct StagingRequest {
   size_t lane_index = 0;  // Names a buffer of the File. StagingLanes uses those below kLaneCount.
   ByteRange range;        // Of the next write. It is not empty, and ends at or below kMaxFileSize.
   // These two are for a buffer that another process fills. They apply if the lane needs a new one.
-  StagingAllocator allocate_memory;           // For its header and its ring.
+  StagingAllocator allocate_memory;           // For its header, ring and credits.
   std::function<void()> on_malformed_buffer;  // Records were dropped. It must not use the File.
 };
 
@@ -222,8 +222,6 @@ struct SessionOptions {
   pb::Credentials credentials;  // For requests whose context has none.
   std::string job;              // Of the same requests; see ActivityRecorder.
   uint64_t write_buffer_bytes = 128 * kMiB;
-  StagingAllocator
-      allocate_credits;  // If set, for the credits of each layout with staging buffers.
   // For repeated reads on read-only handles. Only mounts have it, where processes share it.
   uint64_t data_cache_bytes = 0;
   // Keeps the names and attributes of unchanged inodes under directory leases. Only mounts do,

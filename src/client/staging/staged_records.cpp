@@ -12,11 +12,7 @@ namespace {
 
 // Appends the parts of `cluster` that are not overwritten to `result`, by offset.
 void append_visible_parts(std::span<StagedRecord> cluster, std::vector<StagedRecord>& result) {
-  std::ranges::sort(cluster, {}, &StagedRecord::position);
-  // A call reads the clock before it takes its position, and may be stopped in between.
-  for (size_t index = 1; index < cluster.size(); ++index) {
-    cluster[index].time = std::max(cluster[index].time, cluster[index - 1].time);
-  }
+  std::ranges::sort(cluster, {}, &StagedRecord::order);
   const size_t first_index = result.size();
   RangeSet covered;
   for (const StagedRecord& record : cluster | std::views::reverse) {

@@ -8,11 +8,18 @@
 
 namespace leasefs::client {
 
+// Above that of every call that had returned before this one began.
+struct RecordOrder {
+  LocalTime time;  // Within the call.
+  uint64_t position = 0;
+
+  auto operator<=>(const RecordOrder&) const = default;
+};
+
 struct StagedRecord {
   uint64_t offset = 0;
   const char* bytes = nullptr;  // In a ring, which another process may overwrite at any time.
-  uint64_t position = 0;        // Above that of every call that had returned before this one began.
-  LocalTime time;               // Within the call.
+  RecordOrder order;
   ClusterTime stamp = 0;
   uint32_t length = 0;
   bool is_leased = false;
@@ -20,8 +27,7 @@ struct StagedRecord {
   [[nodiscard]] ByteRange get_range() const { return {offset, offset + length}; }
 };
 
-// Sorts `records` by offset, and removes the bytes that a record with a higher position overwrites.
-// No record then has an earlier time than one that it has overwritten.
+// Sorts `records` by offset, and removes the bytes that a record with a higher order overwrites.
 void resolve_overlaps(std::vector<StagedRecord>& records);
 
 }  // namespace leasefs::client

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "common/memory_reserve.h"
-
 namespace leasefs::client {
 namespace {
 
@@ -12,13 +10,16 @@ constexpr Duration kIdleRingTimeout = 100ms;
 // The end of the layout does not interrupt a wait for the write buffer.
 constexpr Duration kRoomWaitTimeout = kIdleRingTimeout / 2;
 
-// Returns the header and the ring.
-std::pair<Buffer, Buffer> allocate_ring(size_t size, const StagingRequest& request) {
+// The ring is empty after a failure. Another process gets its own credits, so that it can write to
+// nothing that orders or admits the records of other buffers.
+StagingMemory allocate_ring(size_t size, const Buffer& credits, const StagingRequest& request) {
   constexpr size_t kHeaderSize = LEASEFS_STAGING_HEADER_SIZE;
-  if (!request.allocate_memory) return {Buffer::allocate(kHeaderSize), Buffer::allocate(size)};
-  const Buffer memory = request.allocate_memory(kHeaderSize + size);
+  if (!request.allocate_memory)
+    return {Buffer::allocate(kHeaderSize), Buffer::allocate(size), credits};
+  const Buffer memory = request.allocate_memory(kHeaderSize + size + credits.size());
   if (memory.empty()) return {};
-  return {memory.get_slice(0, kHeaderSize), memory.get_slice(kHeaderSize, size)};
+  return {memory.get_slice(0, kHeaderSize), memory.get_slice(kHeaderSize, size),
+          memory.get_slice(kHeaderSize + size, credits.size()), /*is_shared=*/true};
 }
 
 }  // namespace
@@ -47,7 +48,7 @@ Task<std::shared_ptr<StagingBuffer>> Stager::authorize_buffer(WriteStream& strea
     // A new authorization recovers the credit that failed calls have taken.
     if (rule_ && (rule_->is_outdated() || !loan_->has_credit(request.range)))
       revoke_authorization();
-    if (!target_.may_stage()) co_return nullptr;
+    if (!target_.may_stage() || is_memory_scarce()) co_return nullptr;
     const Source* source = attach_source(stream, request);
     if (source == nullptr) co_return nullptr;
     const std::shared_ptr<StagingBuffer> buffer = source->buffer;
@@ -71,7 +72,11 @@ Task<std::shared_ptr<StagingBuffer>> Stager::authorize_buffer(WriteStream& strea
   Source* source = find_source(stream, request.lane_index);
   if (source == nullptr) co_return nullptr;
   if (!source->buffer->is_authorized()) authorize_source(*source);
-  co_return loan_->has_credit(request.range) ? source->buffer : nullptr;
+  if (!loan_->has_credit(request.range)) co_return nullptr;
+  if (source->buffer->is_shared()) {
+    loan_->refill_share(*source->buffer->get_credits(), count_credit_shares(), request.range);
+  }
+  co_return source->buffer;
 }
 
 Stager::Source* Stager::find_source(const WriteStream& stream, size_t lane_index) {
@@ -90,27 +95,20 @@ Stager::Source* Stager::attach_source(WriteStream& stream, const StagingRequest&
   const uint64_t size = write_buffer_.select_ring_size(request.range.end - request.range.offset,
                                                        stream.get_set_size());
   if (size == 0) return nullptr;
-  const auto reservation = MemoryReservation::try_create_optional(2 * size);
+  auto reservation = MemoryReservation::try_create_optional(2 * size);
   if (!reservation) return nullptr;
   const Striping striping = layout_.get_placement()->get_striping();
-  if (!loan_) {
-    const auto& allocate = layout_.get_lease()->get_options().allocate_credits;
-    const size_t credits_size = SpaceLoan::get_memory_size(striping);
-    Buffer memory = allocate ? allocate(credits_size) : Buffer::allocate(credits_size);
-    if (memory.empty()) return nullptr;
-    loan_.emplace(space_grant_, striping, std::move(memory));
-  }
-  auto [header, ring] = allocate_ring(size, request);
-  if (ring.empty()) return nullptr;
+  if (!loan_) loan_.emplace(space_grant_, striping);
+  StagingMemory memory = allocate_ring(size, loan_->get_memory(), request);
+  if (memory.ring.empty()) return nullptr;
   const auto on_drain_request = [this, &stream, index = request.lane_index] {
     if (find_source(stream, index)->buffer->needs_drain()) drain_if_possible();
   };
-  auto buffer = std::make_shared<StagingBuffer>(std::move(header), std::move(ring),
-                                                loan_->get_memory(), striping, on_drain_request);
+  auto buffer = std::make_shared<StagingBuffer>(std::move(memory), striping, on_drain_request);
   if (scope_.get_task_count() == 0) scope_.spawn(finish_drains());
   write_buffer_.add_ring(buffer->get_ring_size());
-  sources_.push_back(
-      {std::move(buffer), &stream, request.lane_index, now, request.on_malformed_buffer});
+  sources_.push_back({std::move(buffer), &stream, request.lane_index, now,
+                      request.on_malformed_buffer, std::move(*reservation)});
   if (!rule_) schedule_timer();
   return &sources_.back();
 }
@@ -153,7 +151,14 @@ void Stager::authorize_source(Source& source) {
   rule_->fill_authorization(
       source.stream->get_lease_stream(stamp_lease_, source.lane_index).get_granted_patterns(),
       authorization);
+  if (source.buffer->is_shared())
+    loan_->assign_share(*source.buffer->get_credits(), count_credit_shares());
   source.buffer->grant_authorization(authorization);
+}
+
+// At least half of the credits remain for refills, batches and the client's own buffers.
+int64_t Stager::count_credit_shares() const {
+  return 2 * std::ssize(sources_);
 }
 
 void Stager::drain_if_possible() {
@@ -164,7 +169,7 @@ void Stager::drain_buffers(bool ends_authorization) {
   // The target may ask for its uncommitted writes during a drain.
   if (!rule_ || std::exchange(is_draining_, true)) return;
   if (!ends_authorization && !rule_->is_outdated()) drain_records();
-  if (ends_authorization || rule_->is_outdated() || loan_->is_overdrawn()) {
+  if (ends_authorization || rule_->is_outdated() || loan_->is_overdrawn() || is_memory_scarce()) {
     for (const Source& source : sources_) source.buffer->revoke_authorization();
     drain_records();
     rule_.reset();
@@ -188,13 +193,14 @@ Task<> Stager::finish_drains() {
 }
 
 void Stager::drain_records() {
-  const uint64_t end_position = loan_->read_position();
+  // A record below `end` began before the scan, so those that preceded it are collected too.
   const LocalTime now = layout_.get_runtime().get_time();
+  const RecordOrder end{now, loan_->read_position()};
   std::vector<StagedRecord> records;
   std::vector<DrainCopier::RingRelease> releases;
   for (Source& source : sources_) {
     const size_t first_index = records.size();
-    source.buffer->collect_records(end_position, records);
+    source.buffer->collect_records(end, records);
     if (records.size() == first_index) continue;
     source.use_time = now;
     releases.push_back({source.buffer, source.buffer->get_drained_position()});

@@ -6,6 +6,7 @@
 #include "client/staging/space_loan.h"
 #include "client/staging/stamp_rule.h"
 #include "client/write/write_stream.h"
+#include "common/memory_reserve.h"
 
 namespace leasefs::client {
 
@@ -61,7 +62,8 @@ class Stager {
     size_t lane_index = 0;
     LocalTime use_time;
     std::function<void()> on_malformed_buffer;
-    bool has_new_records = false;  // From which its stamp lease has learned.
+    MemoryReservation reservation;  // For two drains.
+    bool has_new_records = false;   // From which its stamp lease has learned.
   };
 
   Source* find_source(const WriteStream& stream, size_t lane_index);
@@ -69,6 +71,7 @@ class Stager {
   void detach_sources(absl::FunctionRef<bool(const Source&)> predicate);
   bool begin_authorization();
   void authorize_source(Source& source);
+  [[nodiscard]] int64_t count_credit_shares() const;
   void drain_buffers(bool ends_authorization);
   void drain_records();
   void learn_from_records(Source& source, std::span<const StagedRecord> records);

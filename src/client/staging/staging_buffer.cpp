@@ -24,11 +24,11 @@ leasefs_staging_record load_record(const char* address) {
 
 }  // namespace
 
-StagingBuffer::StagingBuffer(Buffer header, Buffer ring, Buffer credits, Striping striping,
-                             Callback on_drain_request)
-    : header_(std::move(header)),
-      ring_(std::move(ring)),
-      credits_(std::move(credits)),
+StagingBuffer::StagingBuffer(StagingMemory memory, Striping striping, Callback on_drain_request)
+    : header_(std::move(memory.header)),
+      ring_(std::move(memory.ring)),
+      credits_(std::move(memory.credits)),
+      is_shared_(memory.is_shared),
       ring_size_(ring_.size()),
       on_drain_request_(std::move(on_drain_request)) {
   LEASEFS_CHECK(std::has_single_bit(ring_size_) && ring_size_ <= LEASEFS_STAGING_MAX_RING_SIZE);
@@ -63,7 +63,7 @@ uint64_t StagingBuffer::read_head() const {
   return __atomic_load_n(&get_header()->state, __ATOMIC_SEQ_CST) & LEASEFS_STAGING_HEAD_MASK;
 }
 
-void StagingBuffer::collect_records(uint64_t end_position, std::vector<StagedRecord>& records) {
+void StagingBuffer::collect_records(RecordOrder end, std::vector<StagedRecord>& records) {
   const uint64_t head = read_head();
   const uint64_t used_size = leasefs_get_ring_distance(released_position_, head);
   bool is_valid = used_size <= ring_size_ &&
@@ -77,14 +77,15 @@ void StagingBuffer::collect_records(uint64_t end_position, std::vector<StagedRec
                record.offset <= authorization_.max_file_size - record.length &&
                leasefs_get_ring_distance(drained_position_, next) <=
                    leasefs_get_ring_distance(drained_position_, head);
-    if (!is_valid || (is_authorized_ && record.position >= end_position)) break;
+    const RecordOrder order{LocalTime(Duration(record.time)),
+                            is_shared_ ? UINT64_MAX : record.position};
+    if (!is_valid || (is_authorized_ && order >= end)) break;
     __builtin_prefetch(ring + (next & mask));
     const uint64_t payload = leasefs_locate_payload(ring_size_, drained_position_, record.length);
     records.push_back(
         {.offset = record.offset,
          .bytes = ring + (payload & mask),
-         .position = record.position,
-         .time = LocalTime(Duration(record.time)),
+         .order = order,
          .length = static_cast<uint32_t>(record.length),
          .is_leased = leasefs_is_range_leased(&authorization_, record.offset, record.length)});
     drained_position_ = next;

@@ -9,16 +9,21 @@
 
 namespace leasefs::client {
 
+struct StagingMemory {
+  Buffer header;
+  Buffer ring;  // Its size is a power of two.
+  Buffer credits;
+  bool is_shared = false;  // With another process.
+};
+
 // The owner trusts nothing in the buffer's memory. The object may be destroyed on any thread.
 class StagingBuffer {
  public:
-  // The size of `ring` is a power of two. `on_drain_request` is not invoked after mark_detached().
-  StagingBuffer(Buffer header, Buffer ring, Buffer credits, Striping striping,
-                Callback on_drain_request);
+  // `on_drain_request` is not invoked after mark_detached().
+  StagingBuffer(StagingMemory memory, Striping striping, Callback on_drain_request);
 
   // For the caller, on any thread.
   [[nodiscard]] char* get_ring() const { return ring_.data(); }
-  [[nodiscard]] const Buffer& get_credits_memory() const { return credits_; }
   [[nodiscard]] leasefs_staging_header* get_header() const {
     return reinterpret_cast<leasefs_staging_header*>(header_.data());
   }
@@ -28,6 +33,7 @@ class StagingBuffer {
 
   // The rest runs on the Runtime.
 
+  [[nodiscard]] bool is_shared() const { return is_shared_; }
   // Call it for a leasefs_staging_call with `requests_drain`.
   void request_drain() {
     if (is_attached_) on_drain_request_();
@@ -45,10 +51,9 @@ class StagingBuffer {
   // No record is published afterwards. Never waits for the caller.
   void revoke_authorization();
 
-  // Appends the published records to `records`, up to the first with a position of at least
-  // `end_position`; all of them after a revocation. Their memory stays in use until
-  // release_records().
-  void collect_records(uint64_t end_position, std::vector<StagedRecord>& records);
+  // Appends the published records to `records`, up to the first with an order of at least `end`;
+  // all of them after a revocation. Their memory stays in use until release_records().
+  void collect_records(RecordOrder end, std::vector<StagedRecord>& records);
   [[nodiscard]] uint64_t get_drained_position() const { return drained_position_; }
   // `position` is an earlier result of get_drained_position().
   void release_records(uint64_t position);
@@ -71,6 +76,7 @@ class StagingBuffer {
   Buffer header_;
   Buffer ring_;
   Buffer credits_;
+  bool is_shared_;
   size_t ring_size_;
   Callback on_drain_request_;
   leasefs_staging_authorization authorization_{};

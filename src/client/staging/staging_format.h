@@ -12,6 +12,9 @@
 //     nothing was written: ask the owner for an authorization, or pass it the write;
 //   }
 //
+// The owner orders records by `time`, and those with equal times by `position`. It ignores the
+// positions of another process, whose calls must therefore not return until the clock has advanced.
+//
 // All times are nanoseconds of read_machine_clock().
 #pragma once
 
@@ -73,14 +76,15 @@ struct leasefs_staging_header {
 struct leasefs_staging_record {
   uint64_t offset;
   uint64_t length;
-  uint64_t position;  // From the credits. Orders the records of all buffers of a layout.
+  uint64_t position;  // From the credits.
   int64_t time;       // Within the call. The owner derives the stamp from it.
 };
 
-// Shared by the buffers of one layout. It is followed by one int64_t per stripe: the bytes of the
-// space grant that records may still use.
+// The client's own buffers of one layout share them. A buffer in shared memory has its own,
+// directly after its ring. They are followed by one int64_t per stripe: the bytes of the space
+// grant that records may still use.
 struct leasefs_staging_credits {
-  uint64_t position;  // The total length of the records that have been prepared.
+  uint64_t position;  // Rises by the length of each record that is prepared.
   uint64_t position_padding[7];
 };
 

@@ -73,7 +73,7 @@ void StampRule::fill_authorization(const WritePatterns& granted_patterns,
 
 TimeInterval StampRule::get_valid_stamps(const StagedRecord& record, LocalTime now) const {
   const int64_t time =
-      count_nanoseconds(std::max(clock_.start, std::min({record.time, now, clock_.expiry})));
+      count_nanoseconds(std::max(clock_.start, std::min({record.order.time, now, clock_.expiry})));
   const ClusterTime latest = time + clock_.latest_offset;
   if (record.is_leased && lease_margin_) {
     const ClusterTime lowest =
@@ -105,7 +105,7 @@ DrainStamps StampRule::assign_stamps(std::span<StagedRecord> records) {
     }
     for (StagedRecord& record : records.first(count)) {
       record.stamp = stamps.earliest;
-      last_time = std::max(last_time, record.time);
+      last_time = std::max(last_time, record.order.time);
     }
     first = std::min(first, stamps.earliest);
     ClusterTime& last = is_leased ? last_leased : last_ordinary;

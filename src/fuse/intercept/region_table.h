@@ -39,6 +39,8 @@ struct RegionTable {
   std::atomic<bool> is_size_use_announced = false;
   // Set by the first mmap() through the library. No region extends the file afterwards.
   std::atomic<bool> may_be_mapped = false;
+  // Set from a SEEK_END until the next WRITE, which shows that it has released the inode lock.
+  std::atomic<bool> may_be_seeking = false;
 };
 
 }  // namespace leasefs::fuse

@@ -1,7 +1,6 @@
 #include "fuse/intercept/regions.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include <cstring>
@@ -10,7 +9,7 @@
 #include "client/staging/staging_lanes.h"
 #include "fuse/intercept/shared_memory.h"
 #include "fuse/operations/operations.h"
-#include "fuse/process/process_inspection.h"
+#include "fuse/process/mapping_inspection.h"
 #include "fuse/size/size_update.h"
 #include "intercept/requests.h"
 
@@ -43,8 +42,8 @@ bool has_intercepted_opener(FuseHandle& handle) {
       handle.is_writable ? handle.opening_process_id.load() : handle.reading_process_id.load();
   if (!handle.is_intercepted && process_id != 0) {
     announce_blocking();
-    if (absl::StrContains(read_environment_variable(process_id, "LD_PRELOAD").value_or(""),
-                          LEASEFS_INTERCEPT_LIBRARY_NAME)) {
+    // A static program inherits LD_PRELOAD, but ignores it.
+    if (has_loaded_library(process_id, LEASEFS_INTERCEPT_LIBRARY_NAME).value_or(false)) {
       handle.is_intercepted = true;
     }
   }
@@ -54,7 +53,7 @@ bool has_intercepted_opener(FuseHandle& handle) {
 // Runs on the runtime. The kernel places each append at its cached size.
 void permit_extension(FileSystem& file_system, Region& region) {
   RegionTable& table = region.handle->inode->region_table;
-  if (region.may_extend || table.may_be_mapped) return;
+  if (region.may_extend || table.may_be_mapped || table.may_be_seeking) return;
   region.may_extend = std::ranges::all_of(
       file_system.open_files.list_handles(region.handle->file_id),
       [](const auto& other) { return other->is_intercepted && !other->is_append; });
@@ -123,10 +122,9 @@ size_t select_lane(RegionTable& table, const FuseHandle& handle) {
   return index;
 }
 
-// Returns the memory of the region and of the credits.
-Task<Result<std::array<Buffer, 2>>> create_region(FileSystem& file_system, Region region,
-                                                  InterceptRequest& message,
-                                                  uint64_t lock_loss_count) {
+// Returns the memory of the region.
+Task<Result<Buffer>> create_region(FileSystem& file_system, Region region,
+                                   InterceptRequest& message, uint64_t lock_loss_count) {
   FuseHandle& handle = *region.handle;
   RegionTable& table = handle.inode->region_table;
   region.lane_index = select_lane(table, handle);
@@ -158,7 +156,7 @@ Task<Result<std::array<Buffer, 2>>> create_region(FileSystem& file_system, Regio
   if (message.is_extending != 0) permit_extension(file_system, region);
   message.may_extend = region.may_extend ? 1 : 0;
   table.regions.emplace(message.region_id, std::move(region));
-  co_return std::array{memory, buffer->get_credits_memory()};
+  co_return memory;
 }
 
 Status attach_region(const Request& request, FuseHandle& handle, InterceptRequest& message) {
@@ -173,14 +171,13 @@ Status attach_region(const Request& request, FuseHandle& handle, InterceptReques
   handle.inode->region_table.may_have_regions = true;
   if (message.is_extending != 0) inspect_openers(file_system, handle);
   const pid_t process_id = get_process_id(request.get_thread_id());
-  message.is_opener = process_id != 0 && process_id == handle.opening_process_id ? 1 : 0;
   ASSIGN_OR_RETURN(
-      const auto memories,
+      const Buffer memory,
       request.run_task(create_region(file_system, {.handle = &handle, .process_id = process_id},
                                      message, lock_loss_count)));
   // A buffer that no caller has received is idle, and so the client releases it.
   const Status status = send_shared_memory(message.socket_id, fuse_req_ctx(request.get_raw())->uid,
-                                           message.region_id, memories);
+                                           message.region_id, memory);
   return status ? status : refuse_staging(status.error().message);
 }
 
@@ -216,7 +213,7 @@ Task<Status> authorize_region(FileSystem& file_system, FuseHandle& handle,
 // call writes cached pages back, and reports a failed commit.
 Status sync_without_inode_lock(const Request& request, FuseHandle& handle) {
   RETURN_IF_ERROR(check_handle_may_stage(handle));
-  return sync_descriptor(request, handle, [&]() -> Status {
+  return sync_descriptor(request, handle, InodeLock::kFree, [&]() -> Status {
     const Status status =
         request.run_task(handle.file->flush(client::CommitTiming::kAllDescriptors));
     return status ? status : refuse_staging(status.error().message);
@@ -233,6 +230,7 @@ Status run_operation(const Request& request, FuseHandle& handle, InterceptReques
     case LEASEFS_INTERCEPT_QUERY:
       return check_handle_may_stage(handle);
     case LEASEFS_INTERCEPT_ATTACH:
+      if (message.file_id != handle.file_id) return refuse_staging("the descriptor was replaced");
       RETURN_IF_ERROR(check_handle_may_stage(handle));
       return attach_region(request, handle, message);
     case LEASEFS_INTERCEPT_AUTHORIZE:
@@ -298,6 +296,19 @@ void end_handle_regions(FileSystem& file_system, FuseHandle& handle) {
   // Their ranges are unknown.
   file_system.context.run_task(
       handle.file->report_refused_write({0, 1}, /*ignores_errors=*/false, /*follows_loss=*/false));
+}
+
+void update_size_after_commit(const Request& request, const FuseHandle& handle, InodeLock lock) {
+  if (!handle.is_writable || !handle.inode->region_table.may_have_regions) return;
+  if (const Status status = update_kernel_size(request, handle, lock); !status) {
+    spdlog::warn("commit of file {}: {}", handle.file_id, status.error().message);
+  }
+}
+
+void suspend_extensions(FileSystem& file_system, OpenInode& inode) {
+  inode.region_table.may_be_seeking = true;
+  end_regions(file_system, inode.region_table,
+              [](const Region& region) { return region.may_extend; });
 }
 
 void end_file_regions(FileSystem& file_system, OpenInode& inode) {

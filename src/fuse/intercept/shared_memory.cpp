@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstring>
 
 #include "common/mutex.h"
@@ -56,8 +57,7 @@ Buffer allocate_shared_memory(size_t size) {
   return {{address, [size](char* memory) { free_shared_memory(memory, size); }}, size, size};
 }
 
-Status send_shared_memory(uint64_t socket_id, uid_t user_id, uint64_t tag,
-                          const std::array<Buffer, 2>& memories) {
+Status send_shared_memory(uint64_t socket_id, uid_t user_id, uint64_t tag, const Buffer& memory) {
   const system::FileDescriptor connection(
       socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
   sockaddr_un address{};
@@ -72,21 +72,20 @@ Status send_shared_memory(uint64_t socket_id, uid_t user_id, uint64_t tag,
     return make_error(ErrorCode::kAccessDenied, "the socket belongs to user {}, not to user {}",
                       peer.uid, user_id);
   }
-  const std::array descriptors = {find_shared_memory_descriptor(memories[0]),
-                                  find_shared_memory_descriptor(memories[1])};
+  const int descriptor = find_shared_memory_descriptor(memory);
   iovec payload{&tag, sizeof(tag)};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(descriptors))> control{};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(descriptor))> control{};
   msghdr message{.msg_iov = &payload,
                  .msg_iovlen = 1,
                  .msg_control = control.data(),
                  .msg_controllen = control.size()};
   cmsghdr* header = CMSG_FIRSTHDR(&message);
-  header->cmsg_len = CMSG_LEN(sizeof(descriptors));
+  header->cmsg_len = CMSG_LEN(sizeof(descriptor));
   header->cmsg_level = SOL_SOCKET;
   header->cmsg_type = SCM_RIGHTS;
-  std::memcpy(CMSG_DATA(header), descriptors.data(), sizeof(descriptors));
+  std::memcpy(CMSG_DATA(header), &descriptor, sizeof(descriptor));
   if (sendmsg(connection.get_number(), &message, MSG_NOSIGNAL) < 0) {
-    return make_system_error(errno, "cannot send descriptors to the caller's socket");
+    return make_system_error(errno, "cannot send a descriptor to the caller's socket");
   }
   return {};
 }

@@ -3,8 +3,6 @@
 
 #include <sys/types.h>
 
-#include <array>
-
 #include "common/buffer.h"
 
 namespace leasefs::fuse {
@@ -12,9 +10,8 @@ namespace leasefs::fuse {
 // Returns zeroed memory that no process can shrink, or an empty Buffer. Thread-safe.
 Buffer allocate_shared_memory(size_t size);
 
-// Sends `tag` and the descriptors of `memories`, which are results of allocate_shared_memory(), to
+// Sends `tag` and the descriptor of `memory`, which is a result of allocate_shared_memory(), to
 // the socket of leasefs_make_socket_address(). Fails unless that belongs to `user_id`. Never waits.
-Status send_shared_memory(uint64_t socket_id, uid_t user_id, uint64_t tag,
-                          const std::array<Buffer, 2>& memories);
+Status send_shared_memory(uint64_t socket_id, uid_t user_id, uint64_t tag, const Buffer& memory);
 
 }  // namespace leasefs::fuse

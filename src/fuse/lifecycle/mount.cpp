@@ -9,7 +9,6 @@
 
 #include "common/host.h"
 #include "fuse/intercept/regions.h"
-#include "fuse/intercept/shared_memory.h"
 #include "fuse/lifecycle/exit_signals.h"
 #include "fuse/lifecycle/mount_point.h"
 #include "fuse/operations/operations.h"
@@ -172,7 +171,6 @@ Status run_mount(const MountOptions& options, int log_descriptor,
   config.session.commits_by_age = true;
   config.session.marks_lost_writes = true;
   config.session.caches_names = true;
-  config.session.allocate_credits = allocate_shared_memory;
   config.session.data_cache_bytes = config.mount_cache_bytes;
   const Duration operation_timeout = config.session.operation_timeout;
   client::Context context(std::move(config));

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "fuse/intercept/regions.h"
 #include "fuse/operations/operations.h"
 #include "fuse/process/process_state.h"
 #include "fuse/size/size_update.h"
@@ -177,7 +178,10 @@ Status get_attributes(const Request& request, fuse_ino_t inode, fuse_file_info* 
     return reply_attributes(request, make_private_directory_entry());
   FileSystem& file_system = request.get_file_system();
   FuseHandle* seeking_handle = info == nullptr ? nullptr : &get_handle(info);
-  if (seeking_handle != nullptr) seeking_handle->confirm_open();
+  if (seeking_handle != nullptr) {
+    seeking_handle->confirm_open();
+    suspend_extensions(file_system, *seeking_handle->inode);
+  }
   if (reply_leased_attributes(request, inode)) return {};
   ASSIGN_OR_RETURN(const auto attributes, get_inode_attributes(request, inode, seeking_handle));
   if (S_ISREG(attributes.mode())) {

@@ -229,6 +229,7 @@ Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* 
       request.run_task(handle.file->flush(client::CommitTiming::kWithOtherDescriptors)),
       handle.has_lost_stores ? report_stores(request, handle) : Status(),
       release_descriptor_locks(request, handle, info->lock_owner)};
+  if (statuses[0]) update_size_after_commit(request, handle, InodeLock::kFree);
   request.get_file_system().inode_barrier.wait_for_private_directory();
   request.get_file_system().unreleased_handles.record_flush(handle, request.get_thread_id());
   // An abort has ended the close() early, so the processes may have died before their inspection.
@@ -268,7 +269,7 @@ void commit_all_handles(const Request& request, FuseHandle& handle) {
 Status sync_file(const Request& request, fuse_ino_t /*inode*/, int /*is_data_only*/,
                  fuse_file_info* info) {
   FuseHandle& handle = get_handle(info);
-  return request.reply_status(sync_descriptor(request, handle, [&] {
+  return request.reply_status(sync_descriptor(request, handle, InodeLock::kHeld, [&] {
     commit_all_handles(request, handle);
     return Status();
   }));
@@ -291,13 +292,14 @@ Task<Status> flush_if_open(FuseHandle& handle, client::CommitTiming timing) {
   co_return has_error(status, ErrorCode::kBadHandle) ? Status() : status;
 }
 
-Status sync_descriptor(const Request& request, FuseHandle& handle,
+Status sync_descriptor(const Request& request, FuseHandle& handle, InodeLock lock,
                        absl::FunctionRef<Status()> commit_handles) {
   handle.inode->append_tracker.end_call();
   end_handle_regions(request.get_file_system(), handle);
   RETURN_IF_ERROR(report_stores(request, handle));
   RETURN_IF_ERROR(commit_handles());
   RETURN_IF_ERROR(request.run_task(sync_handle(handle)));
+  update_size_after_commit(request, handle, lock);
   return report_refused_writes(request, handle);
 }
 

@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "fuse/requests/request.h"
+#include "fuse/size/size_update.h"
 
 namespace leasefs::fuse {
 
@@ -29,7 +30,7 @@ void commit_local_writes(const Request& request, FileId file_id);
 
 // The steps of fsync() around `commit_handles`, which commits the writes of the file's other
 // handles.
-Status sync_descriptor(const Request& request, FuseHandle& handle,
+Status sync_descriptor(const Request& request, FuseHandle& handle, InodeLock lock,
                        absl::FunctionRef<Status()> commit_handles);
 
 // Commits `handles` in parallel. A failure is reported by the handle that made the writes.

@@ -131,6 +131,7 @@ Status write_file(const Request& request, fuse_ino_t /*inode*/, const char* /*da
     RETURN_IF_ERROR(write_back_pages(request, handle, write.piece));
   } else {
     write.piece.owner = buffer.get_payload_owner();
+    if (auto& may_be_seeking = handle.inode->region_table.may_be_seeking) may_be_seeking = false;
     Status status = request.get_file_system().lost_locks.check_thread(request.get_thread_id());
     handle.write_progress.reply_time.store(LocalTime::max(), std::memory_order_relaxed);
     if (status) status = run_direct_write(request, handle, write);

@@ -4,6 +4,7 @@
 #include <sys/sysmacros.h>
 
 #include <fstream>
+#include <functional>
 #include <future>
 
 #include "common/combining_lock.h"
@@ -16,28 +17,26 @@ namespace {
 constexpr size_t kMaxInspectedMappingCount = 4096;
 constexpr Duration kInspectionTimeout = 250ms;
 
-std::optional<bool> search_mappings(pid_t thread_id, FileIdentity file) {
+// Gets a mapping's permissions and the rest of its line.
+using MappingPredicate = std::function<bool(std::string_view, std::string_view)>;
+
+std::optional<bool> search_mappings(pid_t thread_id, const MappingPredicate& predicate) {
   std::ifstream table(fmt::format("/proc/{0}/task/{0}/maps", thread_id));
   if (!table) return has_process_exited(thread_id) ? std::optional(false) : std::nullopt;
-  const std::string identity =
-      fmt::format(" {:02x}:{:02x} {} ", major(file.device), minor(file.device), file.inode_number);
   size_t mapping_count = 0;
   for (std::string range, permissions, rest; std::getline(table >> range >> permissions, rest);) {
-    // mprotect() can make a read-only mapping writable.
-    if (permissions.ends_with('s') && rest.find(identity) != std::string::npos) return true;
+    if (predicate(permissions, rest)) return true;
     if (++mapping_count == kMaxInspectedMappingCount) return std::nullopt;
   }
   return false;
 }
 
-}  // namespace
-
-std::optional<bool> has_shared_mapping(pid_t thread_id, FileIdentity file) {
+std::optional<bool> has_mapping(pid_t thread_id, const MappingPredicate& predicate) {
   // An exit and an exec() drop the mappings before they close descriptors.
   if (ThreadStatus::read_thread(thread_id).get_number("VmExe") == 0) return false;
   // The table waits for an exec() that starts now, whose FLUSH may wait for the caller.
   const auto search = std::make_shared<std::packaged_task<std::optional<bool>()>>(
-      [thread_id, file] { return search_mappings(thread_id, file); });
+      [thread_id, predicate] { return search_mappings(thread_id, predicate); });
   auto result = search->get_future();
   try {
     start_background_thread("leasefs-maps", [search] { (*search)(); }).detach();
@@ -46,6 +45,23 @@ std::optional<bool> has_shared_mapping(pid_t thread_id, FileIdentity file) {
   }
   if (result.wait_for(kInspectionTimeout) == std::future_status::timeout) return std::nullopt;
   return result.get();
+}
+
+}  // namespace
+
+std::optional<bool> has_shared_mapping(pid_t thread_id, FileIdentity file) {
+  const std::string identity =
+      fmt::format(" {:02x}:{:02x} {} ", major(file.device), minor(file.device), file.inode_number);
+  return has_mapping(thread_id, [identity](std::string_view permissions, std::string_view rest) {
+    // mprotect() can make a read-only mapping writable.
+    return permissions.ends_with('s') && rest.find(identity) != std::string_view::npos;
+  });
+}
+
+std::optional<bool> has_loaded_library(pid_t thread_id, std::string_view library_name) {
+  return has_mapping(
+      thread_id, [suffix = fmt::format("/{}", library_name)](
+                     std::string_view, std::string_view rest) { return rest.ends_with(suffix); });
 }
 
 }  // namespace leasefs::fuse

@@ -10,16 +10,19 @@ import errno
 import fcntl
 import mmap
 import os
+import platform
+import random
 import resource
 import signal
 import stat
 import subprocess
 import sys
 import threading
+import time
 
 from applications.system_calls import (expect_error, fork_function, open_descriptor,
                                        wait_for_children)
-from support.interception import (count_write_calls, is_intercepted, is_write_staged,
+from support.interception import (LIBRARY, count_write_calls, is_intercepted, is_write_staged,
                                   remove_interception)
 from support.kernel import HAS_SHARED_MAPPINGS
 from support.processes import wait_until
@@ -27,6 +30,7 @@ from support.processes import wait_until
 ROW_SIZE = 3992
 ROW_COUNT = 300  # They wrap around the largest ring.
 PR_SET_DUMPABLE = 4
+SYS_COPY_FILE_RANGE = {"x86_64": 326, "aarch64": 285}[platform.machine()]
 libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -101,7 +105,9 @@ def check_later_calls_win(first, second):
 
 def check_file_offset_follows_each_kind_of_call(first, second):
     parts = [os.urandom(100 + index) for index in range(4 * ROW_COUNT)]
-    with open_descriptor(first / "file") as descriptor, expect_staging(3 * ROW_COUNT):
+    with open_descriptor(first / "file") as descriptor:
+        write_rows(descriptor)
+        os.ftruncate(descriptor, 0)
         for index in range(0, len(parts), 4):
             os.write(descriptor, parts[index])
             os.writev(descriptor, [parts[index + 1], b"", parts[index + 2]])
@@ -116,8 +122,7 @@ def check_threads_and_children_share_the_file_offset(first, second):
             os.write(descriptor, b"%c %06d\n" % (name, index))
 
     with open_descriptor(first / "file") as descriptor:
-        with expect_staging(ROW_COUNT):
-            write_records(ord("a"))
+        write_records(ord("a"))
         threads = [threading.Thread(target=write_records, args=[name]) for name in b"bcde"]
         for thread in threads:
             thread.start()
@@ -148,7 +153,7 @@ def check_writes_survive_kill_and_exec(first, second):
         os.set_inheritable(descriptor, True)
         with expect_staging(ROW_COUNT):
             for start in range(0, len(data), ROW_SIZE):
-                os.write(descriptor, data[start:start + ROW_SIZE])
+                os.pwrite(descriptor, data[start:start + ROW_SIZE], start)
         end_process()
 
     run_child(write_and_end, "exec", lambda: os.execlp("true", "true"))
@@ -177,6 +182,48 @@ def check_reused_descriptor_number_names_the_new_file(first, second):
             assert {name: (second / name).read_bytes() for name in expected} == expected
     with expect_error(errno.EBADF):
         os.pwrite(descriptor, b"new", 0)
+
+
+def check_writes_beside_dup2_reach_one_of_its_files(first, second):
+    """One thread writes, and another replaces its descriptor at random times."""
+    def write_records(write_record):
+        while not is_finished.is_set():
+            assert write_record(b"%100d" % len(records), 100 * len(records)) == 100
+            records.append(b"%100d" % len(records))
+
+    for is_positional in False, True:
+        names = [f"{is_positional}{index}" for index in range(30)]
+        records, is_finished = [], threading.Event()
+        with open_descriptor(first / names[0]) as descriptor:
+            thread = threading.Thread(target=write_records, args=[
+                (lambda data, offset: os.pwrite(descriptor, data, offset)) if is_positional
+                else lambda data, _: os.write(descriptor, data)])
+            thread.start()
+            for name in names[1:]:
+                with open_descriptor(first / name) as replacement:
+                    time.sleep(random.uniform(0, 0.005))
+                    os.dup2(replacement, descriptor)
+            is_finished.set()
+            thread.join()
+        contents = [(second / name).read_bytes() for name in names]
+        if is_positional:
+            offset = 0
+            for index, content in enumerate(contents):
+                assert not content[:offset].strip(b"\0"), names[index]
+                contents[index] = content[offset:]
+                offset = max(offset, len(content))
+        assert b"".join(contents) == b"".join(records)
+
+
+def check_raw_call_sees_an_extension_after_its_commit(first):
+    for name, commit in ("fsync", os.fsync), ("close", lambda number: os.close(os.dup(number))):
+        with open_descriptor(first / name) as descriptor, \
+                open_descriptor(first / name, os.O_RDONLY) as reader, \
+                open_descriptor(first / "copy", os.O_WRONLY | os.O_CREAT) as target:
+            offset = ctypes.c_long(len(write_rows(descriptor)) - 100)
+            commit(descriptor)
+            assert call_libc("syscall", SYS_COPY_FILE_RANGE, reader, ctypes.addressof(offset),
+                             target, 0, 100, 0) == 100, name
 
 
 def check_close_of_a_duplicate_commits(first, second):
@@ -317,18 +364,27 @@ def check_rewrites_with_one_descriptor_number_are_staged(first, second):
 
 
 def check_process_without_the_library_sees_an_extension(first):
+    expect_extension_in_other_process(first, remove_interception(os.environ))
+
+
+def expect_extension_in_other_process(first, environment):
     source = ("import os, sys; source = os.open(sys.argv[1], os.O_RDONLY); print(flush=True);"
               "print(os.copy_file_range(source, os.open(sys.argv[2], os.O_WRONLY | os.O_CREAT), 10,"
               "int(input())))")
     with open_descriptor(first / "file") as descriptor:
         size = len(write_rows(descriptor))
         with subprocess.Popen([sys.executable, "-c", source, first / "file", first / "copy"],
-                              env=remove_interception(os.environ), stdin=subprocess.PIPE,
+                              env=environment, stdin=subprocess.PIPE,
                               stdout=subprocess.PIPE, text=True) as reader:
             reader.stdout.readline()
             write_rows(descriptor)  # Overwrites need no current size.
             size += len(write_rows_through_kernel(descriptor, size))
             assert reader.communicate(f"{size - 10}\n")[0] == "10\n"
+
+
+def check_process_that_ignores_its_preload_sees_an_extension(first):
+    """As a static program does. Here the variable names a file that does not exist."""
+    expect_extension_in_other_process(first, {"LD_PRELOAD": f"/missing/{LIBRARY.name}"})
 
 
 def check_mapping_shows_later_writes(first):
@@ -360,8 +416,8 @@ def check_process_without_free_descriptors_writes(first, second):
     def write_at_limit():
         with open_descriptor(first / "file") as descriptor:
             resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor + 1 + spare_count,) * 2)
-            for _ in range(ROW_COUNT):
-                os.write(descriptor, b"%d" % spare_count)
+            for offset in range(ROW_COUNT):
+                os.pwrite(descriptor, b"%d" % spare_count, offset)
 
     for spare_count in range(5):
         run_child(write_at_limit)
@@ -372,9 +428,10 @@ def check_more_files_than_regions(first, second):
     with contextlib.ExitStack() as stack:
         descriptors = [stack.enter_context(open_descriptor(first / str(index)))
                        for index in range(40)]
-        for _ in range(20):
+        for count in range(20):
             for index, descriptor in enumerate(descriptors):
-                os.write(descriptor, b"%d," % index)
+                record = b"%d," % index
+                os.pwrite(descriptor, record, count * len(record))
     assert all((second / str(index)).read_bytes() == b"%d," % index * 20 for index in range(40))
     with open_descriptor(first / "file") as descriptor:
         write_rows(descriptor)

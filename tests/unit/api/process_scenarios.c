@@ -341,6 +341,39 @@ static void transfer_concurrently_near_memory_limit(void) {
   for (int index = 0; index < kWorkerCount; ++index) pthread_join(threads[index], NULL);
 }
 
+enum { kRowWriterCount = 48, kRowSize = 4000, kRowCount = 800, kUnlimitedRowCount = 20 };
+
+/* `first_row` points to the index of the thread's first row. */
+static void* write_rows(void* first_row) {
+  for (uint64_t index = 0; index < kRowCount; ++index) {
+    if (index == kUnlimitedRowCount) {
+      pthread_barrier_wait(&worker_barrier); /* The main thread sets RLIMIT_AS between these. */
+      pthread_barrier_wait(&worker_barrier);
+    }
+    const uint64_t offset = (index * kRowWriterCount + *(uint64_t*)first_row) * kRowSize;
+    const int64_t result = leasefs_pwrite(file, values, kRowSize, offset);
+    if (result != -ENOMEM) check_result(result, "pwrite");
+  }
+  return NULL;
+}
+
+static void stage_rows_near_memory_limit(void) {
+  pthread_t threads[kRowWriterCount];
+  uint64_t first_rows[kRowWriterCount];
+  open_file();
+  check_setup(pthread_barrier_init(&worker_barrier, NULL, kRowWriterCount + 1) == 0, "barrier");
+  for (int index = 0; index < kRowWriterCount; ++index) {
+    first_rows[index] = index;
+    check_setup(pthread_create(&threads[index], NULL, write_rows, &first_rows[index]) == 0,
+                "pthread_create");
+  }
+  pthread_barrier_wait(&worker_barrier);
+  if (has_trigger) limit_address_space(strtoull(extra_path, NULL, 10) << 20);
+  pthread_barrier_wait(&worker_barrier);
+  for (int index = 0; index < kRowWriterCount; ++index) pthread_join(threads[index], NULL);
+  close_file();
+}
+
 static void close_with_exhausted_heap(void) {
   static void* volatile allocation;
   open_file();
@@ -401,6 +434,7 @@ int main(int argument_count, char** arguments) {
       {"transfer_near_memory_limit", transfer_near_memory_limit},
       {"read_concurrently_under_memory_limit", read_concurrently_under_memory_limit},
       {"transfer_concurrently_near_memory_limit", transfer_concurrently_near_memory_limit},
+      {"stage_rows_near_memory_limit", stage_rows_near_memory_limit},
       {"close_with_exhausted_heap", close_with_exhausted_heap},
       {"compress_at_thread_limit", compress_at_thread_limit},
       {"write_from_mapping", write_from_mapping},

@@ -71,6 +71,11 @@ def test_large_and_strided_transfers_of_several_threads_succeed_or_return_enomem
     assert run_scenario("transfer_concurrently_near_memory_limit", str(free_mebibytes)) == 0
 
 
+@pytest.mark.parametrize("free_mebibytes", [4, 8, 12])
+def test_staged_rows_of_many_threads_succeed_or_return_enomem(run_scenario, free_mebibytes):
+    assert run_scenario("stage_rows_near_memory_limit", str(free_mebibytes)) == 0
+
+
 def test_close_with_an_exhausted_heap_does_not_abort(run_scenario):
     assert run_scenario("close_with_exhausted_heap") == 0
 

@@ -17,7 +17,10 @@ constexpr leasefs_staging_authorization kUnlimitedAuthorization{
 
 // One buffer for a file with two stripes of 1,024-byte units.
 struct TestRing {
-  TestRing() {
+  explicit TestRing(bool is_shared = false)
+      : buffer({Buffer::allocate(LEASEFS_STAGING_HEADER_SIZE), Buffer::allocate(kTestRingSize),
+                Buffer::allocate(kBlockSize), is_shared},
+               {.stripe_unit = 1024, .stripe_count = 2}, [] {}) {
     *buffer.get_credits() = {};
     std::fill_n(get_stripe_credits(), 2, INT64_MAX);
   }
@@ -35,15 +38,11 @@ struct TestRing {
   }
   std::vector<StagedRecord> collect_records(uint64_t end_position = UINT64_MAX) {
     std::vector<StagedRecord> records;
-    buffer.collect_records(end_position, records);
+    buffer.collect_records({LocalTime(), end_position}, records);
     return records;
   }
 
-  StagingBuffer buffer{Buffer::allocate(LEASEFS_STAGING_HEADER_SIZE),
-                       Buffer::allocate(kTestRingSize),
-                       Buffer::allocate(kBlockSize),
-                       {.stripe_unit = 1024, .stripe_count = 2},
-                       [] {}};
+  StagingBuffer buffer;
   leasefs_staging_call call{};
 };
 
@@ -78,6 +77,20 @@ TEST(StagingBufferTest, OnlyARevocationCollectsRecordsBeyondTheEndPosition) {
   EXPECT_EQ(ring.collect_records(4).size(), 1);
   ring.buffer.revoke_authorization();
   EXPECT_EQ(ring.collect_records(0).size(), 2);
+}
+
+TEST(StagingBufferTest, RecordsOfAnotherProcessAreOrderedByTimeAlone) {
+  TestRing ring(/*is_shared=*/true);
+  ring.buffer.grant_authorization(kUnlimitedAuthorization);
+  for (int64_t time = 1; time <= 3; ++time) {
+    ring.buffer.get_credits()->position = 100 - 10 * time;
+    ASSERT_TRUE(ring.prepare_record(0, std::to_string(time), time) && ring.publish_record());
+  }
+  std::vector<StagedRecord> records;
+  ring.buffer.collect_records({LocalTime(3ns), 1000}, records);
+  resolve_overlaps(records);
+  ASSERT_EQ(records.size(), 1);
+  EXPECT_EQ(*records[0].bytes, '2');
 }
 
 TEST(StagingBufferTest, OwnerGetsExactlyThePublishedRecordsOfAConcurrentCaller) {
@@ -136,19 +149,21 @@ RC_GTEST_PROP(StagingBufferProperty, OverwrittenMemoryYieldsOnlyRecordsWithinThe
   RC_ASSERT(!ring.buffer.is_malformed() || !ring.buffer.is_authorized());
 }
 
-RC_GTEST_PROP(StagedRecordsTest, EachByteIsThatOfTheHighestPosition, ()) {
+RC_GTEST_PROP(StagedRecordsTest, EachByteIsThatOfTheHighestOrder, ()) {
   constexpr uint64_t kFileSize = 120;
   std::string expected(kFileSize, '\0');
   std::vector<LocalTime> min_times(kFileSize);
   std::deque<std::string> payloads;
   std::vector<StagedRecord> records;
+  LocalTime time;
   for (uint64_t position = 0, count = *rc::gen::inRange(0, 40); position < count; ++position) {
     const auto offset = *rc::gen::inRange<uint64_t>(0, kFileSize - 20);
     std::string& payload = payloads.emplace_back(*rc::gen::inRange(1, 20), '\0');
     std::iota(payload.begin(), payload.end(), position + 1);
-    const LocalTime time(Duration(*rc::gen::inRange(0, 100)));
-    records.insert(records.begin(), {offset, payload.data(), position, time, 0,
-                                     static_cast<uint32_t>(payload.size())});
+    time += Duration(*rc::gen::inRange(0, 3));
+    records.insert(
+        records.begin(),
+        {offset, payload.data(), {time, position}, 0, static_cast<uint32_t>(payload.size())});
     expected.replace(offset, payload.size(), payload);
     for (LocalTime& min_time : std::span(min_times).subspan(offset, payload.size())) {
       min_time = std::max(min_time, time);
@@ -160,7 +175,7 @@ RC_GTEST_PROP(StagedRecordsTest, EachByteIsThatOfTheHighestPosition, ()) {
   for (const StagedRecord& record : records) {
     RC_ASSERT(record.offset >= std::exchange(end, record.get_range().end));
     content.replace(record.offset, record.length, record.bytes, record.length);
-    RC_ASSERT(record.time >=
+    RC_ASSERT(record.order.time >=
               std::ranges::max(std::span(min_times).subspan(record.offset, record.length)));
   }
   RC_ASSERT(content == expected);
