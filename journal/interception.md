@@ -45,7 +45,7 @@ The first version forgot `FIONREAD`, `SEEK_END` locks and `statx`; the existing 
 so a program that rewrote one file with `O_TRUNC` lost them from the second time on. And each read of a staged extension updated the size, with two metadata requests, which a test of request counts showed in one run of three.
 Each region also had a new lane, so a descriptor that paused left one stream of the stamp lease behind each time, and learned its pattern again.
 
-`write` takes its range with one `lseek(SEEK_CUR)`, which is atomic against other writers of the offset, after its record has got space. Only the opener's process stages such calls, so `(a; b) > log` never does.
+`write` first took its range with one `lseek(SEEK_CUR)`, after its record had got space. That [was not exact](bugs/staged-write-at-file-offset.md), so only positional writes are staged.
 
 ## Results
 
