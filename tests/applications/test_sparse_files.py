@@ -116,3 +116,16 @@ def test_copy_includes_uncommitted_writes_and_stores(cluster, work_directory, co
     with open(mount.path / "file", "r+b", buffering=0) as file:
         os.pwrite(file.fileno(), b"write", 6 * MIB)
         assert copy_file().replace(b"\0", b"") == b"storewrite"
+
+
+@needs_shared_mappings
+def test_seek_in_a_mapped_file_finds_the_uncommitted_write_of_another_machine(cluster):
+    path, other_path = cluster.mount().path / "file", cluster.mount().path / "file"
+    path.write_bytes(b"a" * BLOCK_SIZE)
+    with path.open("r+b", buffering=0) as file, other_path.open("r+b", buffering=0) as other, \
+            mmap.mmap(file.fileno(), BLOCK_SIZE) as mapping:
+        assert mapping[0] == ord("a")
+        os.pwrite(other.fileno(), b"b" * BLOCK_SIZE, BLOCK_SIZE)
+        assert os.lseek(file.fileno(), BLOCK_SIZE, os.SEEK_DATA) == BLOCK_SIZE
+        os.pwrite(other.fileno(), b"c" * BLOCK_SIZE, 2 * BLOCK_SIZE)
+        assert os.lseek(file.fileno(), 0, os.SEEK_HOLE) == 3 * BLOCK_SIZE

@@ -18,19 +18,35 @@ Status record_copy_of_holes(const Request& request, FuseHandle& handle,
   return {};
 }
 
+// A read() writes back the stores into a mapping first, but an lseek() does not. So all bytes below
+// the size count as data. Beyond it, only a seek finds the uncommitted writes of other machines.
+Result<std::optional<uint64_t>> find_offset_beside_stores(const Request& request,
+                                                          FuseHandle& handle, uint64_t offset,
+                                                          client::SeekTarget target) {
+  ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, make_location(handle.file_id)));
+  if (offset >= attributes.size()) return request.run_task(handle.file->seek(offset, target));
+  if (attributes.may_be_incomplete() && !handle.is_writable) {
+    RETURN_IF_ERROR(record_copy_of_holes(request, handle, attributes));
+  }
+  if (target == client::SeekTarget::kData) return offset;
+  ASSIGN_OR_RETURN(const auto hole_offset,
+                   request.run_task(handle.file->seek(attributes.size(), target)));
+  return hole_offset.value_or(attributes.size());
+}
+
 Result<std::optional<uint64_t>> find_offset(const Request& request, FuseHandle& handle,
                                             uint64_t offset, client::SeekTarget target) {
-  // A read() writes back the stores into a mapping first, but an lseek() does not.
-  const bool may_have_stores = handle.inode->may_have_stores();
+  if (handle.inode->may_have_stores())
+    return find_offset_beside_stores(request, handle, offset, target);
   // grep asks for the first hole of every large file, so a dense one needs no data server.
-  if (may_have_stores || (offset == 0 && !handle.is_writable)) {
+  if (offset == 0 && !handle.is_writable) {
     ASSIGN_OR_RETURN(const auto attributes,
                      fetch_attributes(request, make_location(handle.file_id)));
     if (offset >= attributes.size()) return std::nullopt;
-    if (attributes.may_be_incomplete() && !handle.is_writable) {
+    if (attributes.may_be_incomplete()) {
       RETURN_IF_ERROR(record_copy_of_holes(request, handle, attributes));
     }
-    if (may_have_stores || attributes.hole_bytes() == 0) {
+    if (attributes.hole_bytes() == 0) {
       return target == client::SeekTarget::kData ? offset : attributes.size();
     }
   }
