@@ -254,6 +254,7 @@ Fixed; an entry names any part that remains:
 - [`df` showed more than fits into a file if the servers' free space differs](bugs/df-ignores-unequal-free-space.md)
 - [`df` miscounts the replacement reserve for the files of its own mount](bugs/df-subtracts-the-reserve-of-a-closed-file.md)
 - [Stores into a mapping vanished, failed, or undid a truncate or a write](bugs/discarded-stores.md)
+- [The lock of a killed process ended before its writes to other files were committed](bugs/exit-releases-lock-before-commit.md)
 - [An unlock wrote back each dirty page separately](bugs/failed-write-backs-delay-unlock.md)
 - [What the kernel decides without the mount](bugs/kernel-caches-open.md)
 - [The last mapped page: stores vanished, and zeros replaced saved bytes](bugs/last-mapped-page.md)
@@ -490,6 +491,8 @@ Fixed; an entry names any part that remains:
 - [A restart erased what a scrub had found](bugs/scrub-result-forgotten.md)
 - [A second scrub passed an unreadable file](bugs/second-scrub-passes.md)
 - [`timeout leasefs put` left its temporary file](bugs/second-signal-leaves-temporary-file.md)
+- [`SEEK_DATA` in a mapped file missed another machine's write](bugs/seek-in-mapped-file.md)
+- [One process's stray store reordered the staged writes of another](bugs/shared-staging-credits.md)
 - [A restart undid the repair of a short segment](bugs/short-segment.md)
 - [Short shortages of space added up to the timeout](bugs/short-space-shortages-add-up.md)
 - [A rate-limited drain held up repairs](bugs/slow-drain-delays-repair.md)
@@ -504,6 +507,9 @@ Fixed; an entry names any part that remains:
 - [Opening a sparse file gave ENOSPC on a nearly empty cluster](bugs/sparse-file-reserves-all-space.md)
 - [Another machine's read made a mapping lose its stores](bugs/split-write-back.md)
 - [The rest of a killed process's write extended the next job's file](bugs/split-write-of-killed-caller.md)
+- [Staged extensions gave wrong sizes to static programs and to `SEEK_END`](bugs/staged-extension-and-cached-size.md)
+- [`dup2` or a signal handler during a staged `write` damaged the file](bugs/staged-write-at-file-offset.md)
+- [Staging buffers passed a rate limit and a memory limit](bugs/staging-passes-limits.md)
 - [A rank's own pread or pwrite counted as a call of ompio (superseded)](bugs/stale-ompio-address.md)
 - [A rebalance to an isolated target waited silently, and blocked drains](bugs/stalled-rebalance-blocks-drain.md)
 - [A metadata server that outlived a restore continued its old state](bugs/standby-outlives-restore.md)

@@ -121,3 +121,29 @@ def test_wait_for_a_lock_fails_with_a_known_errno_when_the_mount_stops(cluster):
         time.sleep(1.5)
         mount.process.send_signal(signal.SIGTERM)
         assert read_result(waiter) in ("EIO", "ENOTCONN", "ECONNABORTED")
+
+
+@pytest.mark.parametrize("kind", ["flock", "posix"])
+@pytest.mark.parametrize("names", [("lock", "state"), ("state", "lock")], ids="-before-".join)
+def test_lock_of_a_killed_process_outlasts_its_commits_to_other_files(start_cluster, kind, names):
+    """The pause of the data servers outlasts the closes, which the fatal signal ends early."""
+    cluster = start_cluster(metadata_servers=1, data_servers=2)
+    directory, other_directory = cluster.mount().path, cluster.mount().path
+    with start_interpreter(directory / "first") as holder, \
+            start_interpreter(other_directory / "lock") as waiter:
+        execute_successfully(
+            holder, *(f"{name} = os.open('{directory / name}', os.O_RDWR | os.O_CREAT)"
+                      for name in names),
+            LOCK_CALLS[kind].replace("descriptor", "lock"), "os.write(state, b'old')",
+            "os.fsync(state)")
+        send_line(waiter, LOCK_CALLS[kind].replace("| fcntl.LOCK_NB", "") +
+                  f"; assert os.stat('{other_directory}/state').st_size == 6")
+        for node in cluster.list_nodes("ds"):
+            cluster.pause_node(node)
+        try:
+            send_line(holder, "os.write(state, b'new'); os.kill(os.getpid(), 9)")
+            time.sleep(2)
+        finally:
+            for node in cluster.list_nodes("ds"):
+                os.kill(cluster.get_pid(node), signal.SIGCONT)
+        assert read_result(waiter) == "ok"

@@ -10,6 +10,7 @@
 #include "fuse/guards/unchecked_readers.h"
 #include "fuse/guards/unchecked_writers.h"
 #include "fuse/intercept/regions.h"
+#include "fuse/operations/exit_commits.h"
 #include "fuse/operations/operations.h"
 #include "fuse/process/process_inspection.h"
 #include "fuse/process/process_state.h"
@@ -224,6 +225,7 @@ Status flush_file(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* 
     if (state == SignalState::kSucceeding) flush_process_handles(request, handle);
   }
   request.get_file_system().lost_locks.record_close(request.get_thread_id(), handle);
+  commit_writes_of_lock_holder(request, handle);
   // Every step runs, so that a failed commit still releases the locks.
   const std::array statuses = {
       request.run_task(handle.file->flush(client::CommitTiming::kWithOtherDescriptors)),

@@ -170,6 +170,12 @@ Status set_whole_file_lock(const Request& request, fuse_ino_t /*inode*/, fuse_fi
 
 }  // namespace
 
+bool has_lock_owners(FuseHandle& handle) {
+  acquire_lock_mutex(handle);
+  const MutexLock guard(handle.lock_mutex, std::adopt_lock);
+  return !handle.lock_owners.empty();
+}
+
 Status release_descriptor_locks(const Request& request, FuseHandle& handle, uint64_t owner_id) {
   FileSystem& file_system = request.get_file_system();
   acquire_lock_mutex(handle);

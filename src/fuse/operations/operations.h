@@ -81,5 +81,6 @@ void close_handle(FileSystem& file_system, FuseHandle& handle);
 Status release_descriptor_locks(const Request& request, FuseHandle& handle, uint64_t owner_id);
 // Releases the locks that belong to the open file description.
 Status release_handle_locks(FileSystem& file_system, FuseHandle& handle);
+bool has_lock_owners(FuseHandle& handle);
 
 }  // namespace leasefs::fuse
