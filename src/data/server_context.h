@@ -22,8 +22,10 @@ struct SharedContext {
   TransferScheduler local_write_scheduler{runtime, &write_load, TransferScheduler::Path::kLoopback};
   Condition heartbeat_urgent{runtime};  // Notified when the next heartbeat should not wait.
   uint64_t loaded_index_bytes = 0;      // Of the replicas of all disks, as last measured.
-  bool has_missing_disk = false;        // A configured directory is not in use.
-  size_t hung_disk_count = 0;           // Those that a recent `disk_timeout` keeps out of use.
+  // Until then, a refused request waits for index memory, and indexes of any age are unloaded.
+  LocalTime index_shortage_end_time{};
+  bool has_missing_disk = false;  // A configured directory is not in use.
+  size_t hung_disk_count = 0;     // Those that a recent `disk_timeout` keeps out of use.
 };
 
 // The server as the replicas of one disk see it.

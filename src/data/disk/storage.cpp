@@ -20,6 +20,7 @@ constexpr uint64_t kCapacityPerReserveByte = 32;
 constexpr uint64_t kInodesPerReservedInode = 32;
 constexpr uint64_t kMinReservedInodeCount = 8;
 constexpr uint64_t kMaxReservedInodeCount = 16'384;
+constexpr uint64_t kMinFreeBytesForRecords = 64 * kKiB;
 
 }  // namespace
 
@@ -81,6 +82,7 @@ Task<> Storage::refresh_space() {
     co_return;
   }
   disk_space_ = *space;
+  is_out_of_blocks_ &= space->free_bytes < kMinFreeBytesForRecords;
   unsampled_bytes_ = total_appended_bytes_ - durable_bytes;
   if (!is_full()) refused_bytes_ = 1;
 }
@@ -94,6 +96,7 @@ void Storage::record_resize(uint64_t old_size, uint64_t new_size) {
 
 void Storage::record_disk_full() {
   disk_space_.free_bytes = 0;
+  is_out_of_blocks_ = true;
 }
 
 Status Storage::check_copy_space(uint64_t byte_count) {

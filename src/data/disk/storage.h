@@ -61,6 +61,8 @@ class Storage {
   [[nodiscard]] uint64_t get_unsampled_bytes() const { return unsampled_bytes_; }
   // Records that the disk failed a write with kNoSpace.
   void record_disk_full();
+  // True from record_disk_full() until refresh_space() finds room for some stripe records.
+  [[nodiscard]] bool is_out_of_blocks() const { return is_out_of_blocks_; }
   // For a copy: fails with kNoSpace unless `byte_count` bytes leave the granted space free.
   Status check_copy_space(uint64_t byte_count);
   // For a WRITE: fails with kNoSpace unless `byte_count` bytes fit. It may use half of the reserve,
@@ -120,6 +122,7 @@ class Storage {
   uint64_t refused_bytes_ = 1;
   uint64_t granted_bytes_ = 0;
   bool is_copy_blocked_ = false;
+  bool is_out_of_blocks_ = false;
   size_t running_operation_count_ = 0;
   uint64_t error_count_ = 0;
   LocalTime last_progress_time_;

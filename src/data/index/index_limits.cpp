@@ -1,6 +1,12 @@
 #include "data/index/index_limits.h"
 
 namespace leasefs::data {
+namespace {
+
+// Longer than a client waits before it repeats a refused request.
+constexpr Duration kIndexShortageDuration = 10s;
+
+}  // namespace
 
 Status check_index_size(const DiskContext& server, const ReplicaStore& store) {
   if (store.estimate_memory_bytes() < server.options.index_memory_bytes) return {};
@@ -17,7 +23,15 @@ Status check_total_index_memory(DiskContext& server, const Replica& replica, boo
   if (memory_bytes <= server.options.index_memory_bytes) return {};
   // A replica that is too large by itself gets the final error of check_index_size() instead.
   const StorePointer& store = replica.get_store();
-  if (store && (!is_write || !check_index_size(server, *store))) return {};
+  ReplicaContext& context = server.replicas.get_context();
+  if (store && !context.evicting.contains(replica.get_key()) &&
+      (!is_write || !check_index_size(server, *store))) {
+    return {};
+  }
+  const LocalTime now = server.runtime.get_time();
+  if (std::exchange(server.shared.index_shortage_end_time, now + kIndexShortageDuration) <= now) {
+    context.unload_needed.notify_all();
+  }
   return make_error(ErrorCode::kRetryLater, "the extent indexes in use take {}; index_memory is {}",
                     format_size(memory_bytes), format_size(server.options.index_memory_bytes));
 }

@@ -9,7 +9,8 @@ namespace leasefs::data {
 Status check_index_size(const DiskContext& server, const ReplicaStore& store);
 
 // Fails with kRetryLater if the request would enlarge or load the index of `replica` while the
-// loaded indexes exceed the limit. A refused request does not keep its replica loaded.
+// loaded indexes exceed the limit. A refusal has the least recently used indexes unloaded, whatever
+// their age. Until then, their replicas refuse reads too.
 Status check_total_index_memory(DiskContext& server, const Replica& replica, bool is_write);
 
 }  // namespace leasefs::data

@@ -381,9 +381,9 @@ void LogWriter::fail_appends(const Error& error) {
 void LogWriter::handle_failure(const Error& error) {
   if (!status_) return;
   const bool is_disk_full = error.code == ErrorCode::kNoSpace;
-  if (is_disk_full) storage_.record_disk_full();
   const std::string message = fmt::format("cannot append to log {}: {}", get_name(), error.message);
-  spdlog::error("{}", message);
+  if (!is_disk_full || !storage_.is_out_of_blocks()) spdlog::error("{}", message);
+  if (is_disk_full) storage_.record_disk_full();
   fail_appends({is_disk_full ? ErrorCode::kNoSpace : ErrorCode::kIo, message});
   on_change_();
   scope_.spawn(reset_to_durable_size());

@@ -18,6 +18,7 @@ constexpr uint64_t kMemoryTargetBytes = 384 * kMiB;
 // A replica that is in use stays loaded even above the target, since it would be reloaded.
 constexpr Duration kMinUnusedTime = 2s;
 constexpr size_t kMaxRunningUnloadCount = 64;
+constexpr Duration kShortageUnloadInterval = 10ms;
 
 }  // namespace
 
@@ -54,8 +55,13 @@ Task<Status> Maintenance::maintain_replica(ReplicaPointer replica) {
   const ReplicaKey key = replica->get_key();
   // Unloading has sealed the log, and it is too small to hold enough garbage.
   const bool is_done = !replica->get_store() && !replica->has_failed() &&
+                       !replica->has_unsynced_records() &&
                        replica->get_stored_bytes() <= server_.options.compaction_min_garbage_bytes;
   if (is_done) co_return Status();
+  if (replica->has_unsynced_records() && server_.storage.is_out_of_blocks()) {
+    replica->schedule_maintenance();
+    co_return Status();
+  }
   running_.insert(key);
   const Duration idle_time = server_.runtime.get_time() - replica->get_last_change_time();
   const Status status =
@@ -91,9 +97,14 @@ Task<Status> Maintenance::maintain_store(Replica& replica, bool is_idle) {
 
 Task<> Maintenance::run_unloading() {
   while (true) {
-    co_await context_.unload_needed.wait(context_.has_many_open_logs() ? 10ms : kPollInterval);
+    const bool is_short = context_.has_many_open_logs() || is_short_of_index_memory();
+    co_await context_.unload_needed.wait(is_short ? kShortageUnloadInterval : kPollInterval);
     co_await unload_replicas(select_replicas_to_unload());
   }
+}
+
+bool Maintenance::is_short_of_index_memory() const {
+  return server_.runtime.get_time() < server_.shared.index_shortage_end_time;
 }
 
 std::vector<ReplicaPointer> Maintenance::select_replicas_to_unload() {
@@ -108,17 +119,23 @@ std::vector<ReplicaPointer> Maintenance::select_replicas_to_unload() {
   const uint64_t target_bytes = std::min(kMemoryTargetBytes, server_.options.index_memory_bytes);
   std::ranges::sort(replicas, {}, &Replica::get_last_use_time);
   const size_t max_count =
-      context_.has_many_open_logs() ? ReplicaContext::kMaxOpenLogCount / 2 : replicas.size();
-  size_t selected_count = 0;
+      context_.has_many_open_logs() ? context_.open_logs.get_capacity() / 2 : replicas.size();
+  context_.evicting.clear();
+  std::vector<ReplicaPointer> selected;
   for (const ReplicaPointer& replica : replicas) {
     const Duration unused_time = server_.runtime.get_time() - replica->get_last_use_time();
     const Duration max_unused_time = memory_bytes > target_bytes ? kMinUnusedTime : kUnloadDelay;
-    if (unused_time < max_unused_time && replicas.size() - selected_count <= max_count) break;
+    if (memory_bytes > server_.options.index_memory_bytes && is_short_of_index_memory()) {
+      context_.evicting.insert(replica->get_key());
+    } else if (unused_time < max_unused_time && replicas.size() - selected.size() <= max_count) {
+      break;
+    } else if (replica->is_store_in_use()) {
+      continue;
+    }
     memory_bytes -= replica->get_store()->estimate_memory_bytes();
-    ++selected_count;
+    selected.push_back(replica);
   }
-  replicas.resize(selected_count);
-  return replicas;
+  return selected;
 }
 
 Task<> Maintenance::unload_replicas(std::vector<ReplicaPointer> replicas) {
@@ -129,9 +146,10 @@ Task<> Maintenance::unload_replicas(std::vector<ReplicaPointer> replicas) {
   std::ignore = co_await tasks.finish();
 }
 
-// Always succeeds; a replica that is in use or cannot be written stays loaded.
+// Always succeeds; a replica that is in use, or whose log has an I/O error, stays loaded.
 Task<Status> Maintenance::unload_replica(ReplicaPointer replica) {
-  if (const StorePointer store = replica->get_store(); store && co_await store->sync_records()) {
+  if (const StorePointer store = replica->get_store()) {
+    std::ignore = co_await store->sync_records();
     co_await store->seal();
   }
   replica->try_unload();

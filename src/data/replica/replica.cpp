@@ -8,12 +8,13 @@ namespace {
 // A complete replica lets the metadata server delete its sources, so wrong bytes at a source must
 // first have time to prove transient.
 constexpr Duration kLossConfirmationDelay = 30s;
+constexpr SizeLimit kMaxOpenLogCount{"open_logs", 2048, 4};
 
 }  // namespace
 
 ReplicaContext::ReplicaContext(Storage& shared_storage)
     : storage(shared_storage),
-      open_logs(storage.get_runtime(), kMaxOpenLogCount),
+      open_logs(storage.get_runtime(), storage.get_runtime().get_size_limit(kMaxOpenLogCount)),
       unload_needed(storage.get_runtime()),
       report_urgent(storage.get_runtime()),
       start_copy([](ReplicaKey) {}) {}
@@ -61,8 +62,8 @@ Task<Status> Replica::open_store() {
   }
   // The header may have been unwritable when the last store was unloaded.
   recovered->log.header.has_damage |= has_pending_damage_;
-  store_ = std::make_shared<ReplicaStore>(
-      storage, std::move(*recovered), [this] { refresh(); }, std::move(permit));
+  store_ = std::make_shared<ReplicaStore>(storage, std::move(*recovered), [this] { refresh(); });
+  open_log_permit_ = std::move(permit);
   context_.loaded.insert(key_);
   refresh();
   co_return Status();
@@ -83,12 +84,23 @@ void Replica::release_store() {
   set_pending_bytes(0);
   state_ = has_log() ? State::kUnloaded : State::kAbsent;
   std::exchange(store_, nullptr)->close();
+  open_log_permit_ = {};
   context_.loaded.erase(key_);
+  context_.evicting.erase(key_);
 }
 
 bool Replica::try_unload() {
-  if (store_ && store_.use_count() == 1 && store_->is_clean()) release_store();
-  return !store_;
+  if (!store_ || is_store_in_use() || !store_->get_log().is_idle()) return !store_;
+  if (!store_->is_clean()) {
+    if (!context_.storage.is_out_of_blocks()) return false;
+    uint64_t version = store_->get_durable_version();
+    for (const StripeRecord& record : store_->get_unsynced_records()) {
+      queued_records_.try_emplace(++version, record);
+    }
+    schedule_maintenance();
+  }
+  release_store();
+  return true;
 }
 
 bool Replica::has_log() const {
@@ -103,6 +115,7 @@ void Replica::schedule_maintenance() {
 void Replica::forget_assignment() {
   assignment_ = {};
   queued_records_.clear();
+  if (!store_) version_ = durable_version_;
   needs_copy_round_ = false;
   last_round_ = {};
   unrepairable_since_.reset();
@@ -167,9 +180,10 @@ Task<> Replica::read_sealed_header() {
 
 Task<> Replica::reconcile_assignment() {
   co_await read_sealed_header();
-  queued_records_.erase(queued_records_.begin(), queued_records_.upper_bound(version_));
+  queued_records_.erase(queued_records_.begin(), queued_records_.upper_bound(durable_version_));
+  const bool has_new_records = queued_records_.upper_bound(version_) != queued_records_.end();
   // A failure is reported through has_failed().
-  if (state_ == State::kUnread || state_ == State::kLoadFailed || !queued_records_.empty()) {
+  if (state_ == State::kUnread || state_ == State::kLoadFailed || has_new_records) {
     std::ignore = co_await load_store();
   }
   if (is_ahead()) {

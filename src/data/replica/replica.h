@@ -9,18 +9,18 @@ namespace leasefs::data {
 
 // The state that all replicas of a server share. Replicas add themselves to its sets.
 struct ReplicaContext {
-  static constexpr uint64_t kMaxOpenLogCount = 2048;
-
   explicit ReplicaContext(Storage& shared_storage);
 
   // True once idle stores should be unloaded, so that a load rarely has to wait.
   [[nodiscard]] bool has_many_open_logs() const {
-    return open_logs.get_used_count() > kMaxOpenLogCount * 3 / 4;
+    return open_logs.get_used_count() > open_logs.get_capacity() * 3 / 4;
   }
 
   Storage& storage;
+  // One permit for each loaded store. A task that holds a store must not load another of this disk.
   Semaphore open_logs;
   absl::btree_set<ReplicaKey> loaded;
+  absl::btree_set<ReplicaKey> evicting;      // Their memory is needed, so they admit no request.
   absl::btree_set<ReplicaKey> unreported;    // Their report has changed since it was taken.
   absl::btree_set<ReplicaKey> unmaintained;  // Loaded or changed since their last maintenance.
   absl::btree_set<ReplicaKey> unreadable;    // See ReplicaStore::has_unreadable_chunks().
@@ -28,7 +28,7 @@ struct ReplicaContext {
   // Loaded or not, with more than min_garbage_bytes that reclaiming might free.
   absl::btree_set<ReplicaKey> reclaimable;
   uint64_t min_garbage_bytes = kMiB;
-  Condition unload_needed;  // Notified when has_many_open_logs() holds.
+  Condition unload_needed;  // Notified when open logs or index memory are short.
   Condition report_urgent;  // Notified when a report should not wait.
   std::function<void(ReplicaKey)>
       start_copy;  // Invoked whenever needs_copy() may have become true.
@@ -69,8 +69,11 @@ class Replica {
   Task<Result<StorePointer>> load_store();
   // Like load_store(), but first waits up to `timeout` for the store to reach `version`.
   Task<Result<StorePointer>> wait_for_version(uint64_t version, Duration timeout);
-  // Frees the store if it is clean and no task holds it.
+  // Frees the store if no task holds it, its log is idle, and its records are durable or the disk
+  // has no block for them. The next load applies those again.
   bool try_unload();
+  [[nodiscard]] bool is_store_in_use() const { return store_.use_count() > 1; }
+  [[nodiscard]] bool has_unsynced_records() const { return durable_version_ < version_; }
   // Asks for maintenance as if the replica had just changed.
   void schedule_maintenance();
   // The replica then neither copies nor reports until its next update.
@@ -132,6 +135,10 @@ class Replica {
   // Null if it is not loaded.
   [[nodiscard]] const StorePointer& get_store() const { return store_; }
   [[nodiscard]] bool has_log() const;
+  // Also true while the first batch waits for the store or for the creation of the log.
+  [[nodiscard]] bool may_have_batches() const {
+    return has_log() || !file_mutex_.can_acquire(1) || (store_ && !store_->get_log().is_idle());
+  }
   [[nodiscard]] uint64_t get_version() const { return version_; }
   [[nodiscard]] bool is_incomplete() const;
   // False if it must not count as a mirror, nor justify the removal of another copy.
@@ -185,7 +192,9 @@ class Replica {
   ReplicaContext& context_;
   ReplicaKey key_;
   Assignment assignment_;
-  absl::btree_map<uint64_t, StripeRecord> queued_records_;  // Not yet applied, by version.
+  // By version: those that are not yet applied, and those that an unloaded store had not synced.
+  absl::btree_map<uint64_t, StripeRecord> queued_records_;
+  Semaphore::Permit open_log_permit_;  // Held while store_ is set.
   StorePointer store_;
   // Copies of the store's values that outlive it. The versions are 0 in State::kUnread.
   uint64_t version_ = 0;

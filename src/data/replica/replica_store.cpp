@@ -65,10 +65,9 @@ PreparedBatch::PreparedBatch(pb::Batch batch, std::vector<Extent> extents, Buffe
       entry(make_batch_entry(std::move(batch)), std::move(payload)) {}
 
 ReplicaStore::ReplicaStore(Storage& storage, RecoveredReplica recovered,
-                           std::function<void()> on_change, Semaphore::Permit permit)
+                           std::function<void()> on_change)
     : storage_(storage),
       on_change_(std::move(on_change)),
-      permit_(std::move(permit)),
       state_(std::move(recovered.state)),
       index_(std::move(recovered.index)),
       index_changes_(std::move(recovered.index_changes)),
@@ -194,6 +193,7 @@ void ReplicaStore::schedule_record_flush() {
 void ReplicaStore::flush_records() {
   const uint64_t version = get_version();
   if (appended_version_ == version) return;
+  if (storage_.is_out_of_blocks()) return schedule_record_flush();
   pb::LogEntry entry;
   for (size_t i = appended_version_ - durable_version_; i < unsynced_records_.size(); ++i) {
     append_stripe_record(unsynced_records_[i], *entry.mutable_records());
@@ -215,6 +215,10 @@ Task<Status> ReplicaStore::sync_records() {
   const uint64_t version = get_version();
   while (durable_version_ < version) {
     CO_RETURN_IF_ERROR(log_.get_status());
+    if (appended_version_ < version && storage_.is_out_of_blocks()) {
+      co_return make_error(ErrorCode::kNoSpace, "the disk has no block for the records of log {}",
+                           log_.get_name());
+    }
     flush_records();
     co_await records_flushed_.wait();
   }

@@ -30,10 +30,8 @@ class ReplicaStore {
   };
 
   // `on_change` is invoked after any change other than apply_record(), until close().
-  // `permit` is held for the lifetime of the store.
   ReplicaStore(
-      Storage& storage, RecoveredReplica recovered, std::function<void()> on_change = [] {},
-      Semaphore::Permit permit = {});
+      Storage& storage, RecoveredReplica recovered, std::function<void()> on_change = [] {});
   ~ReplicaStore();
 
   // If the batch is being appended already, as by a client and a copy at once, both calls share
@@ -57,7 +55,7 @@ class ReplicaStore {
   void apply_blocked_records(uint64_t max_version);
   // See RecoveredReplica. Their segments are not freed while anything holds them.
   ExtentIndex take_unreferenced_extents() { return std::exchange(unreferenced_extents_, {}); }
-  // Starts to make the applied records durable.
+  // Starts to make the applied records durable, or postpones that while the disk is out of blocks.
   void flush_records();
   // Waits until the records applied so far are durable.
   Task<Status> sync_records();
@@ -151,6 +149,10 @@ class ReplicaStore {
   [[nodiscard]] const ReplicaState& get_state() const { return state_; }
   [[nodiscard]] uint64_t get_version() const { return state_.get_version(); }
   [[nodiscard]] uint64_t get_durable_version() const { return durable_version_; }
+  // Those after get_durable_version().
+  [[nodiscard]] const std::deque<StripeRecord>& get_unsynced_records() const {
+    return unsynced_records_;
+  }
   [[nodiscard]] Storage& get_storage() const { return storage_; }
   [[nodiscard]] LogWriter& get_log() { return log_; }
   [[nodiscard]] Prefetcher& get_prefetcher() { return prefetcher_; }
@@ -197,14 +199,13 @@ class ReplicaStore {
 
   Storage& storage_;
   std::function<void()> on_change_;
-  Semaphore::Permit permit_;
   ReplicaState state_;
   std::shared_ptr<const ExtentIndex> index_;
   std::vector<IndexChange> index_changes_;
   uint64_t extent_count_;  // In the index, its changes and the batches; an upper estimate.
   uint64_t durable_version_;
-  uint64_t appended_version_;                  // The records up to it are in the log's queue.
-  std::deque<StripeRecord> unsynced_records_;  // Those after durable_version_.
+  uint64_t appended_version_;  // The records up to it are in the log's queue.
+  std::deque<StripeRecord> unsynced_records_;
   absl::btree_map<uint64_t, StripeRecord> blocked_records_;  // By version.
   ExtentIndex unreferenced_extents_;
   Manifest manifest_;

@@ -101,6 +101,8 @@ void PartWriter::append_part(RunningPart& part) {
 void PartWriter::finish_append(RunningPart& part, Status status) {
   if (part.counts->finish_write()) set_outcome(part, std::move(status));
   part.counts.reset();
+  // Other parts may wait for an open log. A removed store must outlive its callback.
+  if (part.store.use_count() > 1) part.store = nullptr;
   if (--running_count_ == 0) changed_.notify_all();
 }
 

@@ -78,5 +78,29 @@ TEST_F(IndexLimitsTest, WritesWaitUntilOtherReplicasAreUnloaded) {
   get_value(write_small_extents(4, 4));
 }
 
+TEST_F(IndexLimitsTest, IndexesOfActiveReadersAreUnloadedForAWrite) {
+  for (uint64_t transaction = 1; transaction <= 3; ++transaction) {
+    for (const FileId file_id : {kFileId, kFileId + 1}) {
+      get_value(write_small_extents(transaction, transaction, file_id));
+    }
+  }
+  const auto read_files = [&] {
+    for (const FileId file_id : {kFileId, kFileId + 1}) {
+      pb::Ticket ticket = make_ticket();
+      ticket.set_file_id(file_id);
+      std::ignore = read_bytes(0, 0, 1, ticket);
+    }
+    simulator_.run_for(500ms);
+  };
+  for (int round = 0; round < 4; ++round) read_files();
+  Status status = write_small_extents(1, 0, kFileId + 2);
+  ASSERT_EQ(get_error_code(status), ErrorCode::kRetryLater);
+  for (int round = 0; round < 10 && !status; ++round) {
+    read_files();
+    status = write_small_extents(1, 0, kFileId + 2);
+  }
+  EXPECT_EQ(get_error_code(status), std::nullopt);
+}
+
 }  // namespace
 }  // namespace leasefs::data

@@ -49,6 +49,19 @@ TEST_F(CombinedWriteTest, EachPartHasItsOwnOutcome) {
   EXPECT_EQ(get_value(read_bytes(0, 0, first_bytes.size() + 4)), first_bytes + "last");
 }
 
+TEST_F(CombinedWriteTest, WriteWithMorePartsThanOpenLogsIsStored) {
+  constexpr uint64_t kOpenLogCount = 4;
+  simulator_.set_size_limit("open_logs", kOpenLogCount);
+  cut_power(0);
+  get_value(start_server(0));
+  pb::Ticket ticket = make_ticket();
+  for (uint64_t index = 1; index <= 3 * kOpenLogCount; ++index) {
+    ticket.set_file_id(kFileId + index);
+    add_part(ticket, {{1, 1, 0}, 0, "record", 1});
+  }
+  EXPECT_EQ(get_value(send_write()), PartErrors());
+}
+
 TEST_F(CombinedWriteTest, MalformedWriteIsRefused) {
   EXPECT_TRUE(has_error(send_write(), ErrorCode::kInvalidArgument));
   add_part(make_ticket(1), {{1, 1, 0}, 0, "abc", 1});
