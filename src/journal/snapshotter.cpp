@@ -82,10 +82,10 @@ Task<Status> Snapshotter::store_state(LogPosition position, Future<Result<std::s
   const SnapshotInfo info{snapshot->index, snapshot->bytes.size()};
   // Filling the Store would stop the appends, also those of the deletions that shrink the state.
   const StoreUsage usage = store_.get_usage();
-  if (usage.used_bytes + info.size > usage.capacity_bytes - usage.capacity_bytes / 8) {
+  if (usage.used_bytes + info.size > usage.get_max_bytes() - usage.get_max_bytes() / 8) {
     co_return make_error(
         ErrorCode::kNoSpace, "it has {}, and etcd uses {} of {}; delete files or raise `quota`",
-        format_size(info.size), format_size(usage.used_bytes), format_size(usage.capacity_bytes));
+        format_size(info.size), format_size(usage.used_bytes), format_size(usage.get_max_bytes()));
   }
   runtime_.reach_fault_point("snapshot_captured");
   CO_RETURN_IF_ERROR(co_await store_.save_snapshot(std::move(*snapshot)));

@@ -25,6 +25,11 @@ struct SnapshotInfo {
 // The largest quota that etcd recommends.
 inline constexpr uint64_t kMaxStoreCapacity = 8 * kGiB;
 
+// A Store accepts this multiple of its capacity. The excess is a reserve for the snapshots of a
+// state that has outgrown its limit through changes that cannot be refused, or under an earlier
+// release.
+inline constexpr uint64_t kStoreReserveFactor = 3;
+
 struct StoreUsage {
   uint64_t capacity_bytes = kMaxStoreCapacity;
   uint64_t used_bytes = 0;
@@ -37,6 +42,7 @@ struct StoreUsage {
   [[nodiscard]] uint64_t get_state_limit() const {
     return std::min(capacity_bytes, kMaxStoreCapacity) / 4;
   }
+  [[nodiscard]] uint64_t get_max_bytes() const { return capacity_bytes * kStoreReserveFactor; }
   [[nodiscard]] uint64_t get_interval_limit() const { return get_state_limit() / 8; }
 };
 

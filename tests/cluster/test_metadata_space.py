@@ -11,12 +11,10 @@ from support.metrics import fetch_metrics
 from support.processes import wait_until
 
 MIB = 1 << 20
-QUOTA = 64 * MIB
+QUOTA = 32 * MIB
 
 
-@pytest.fixture
-def small_cluster(cluster):
-    """Its etcd has a quota of QUOTA."""
+def lower_quota(cluster):
     cluster.kill_nodes(*cluster.list_nodes("mds"))
     for node in cluster.list_nodes("etcd"):
         with open(cluster.directory / node / "config.toml", "a") as config:
@@ -26,6 +24,12 @@ def small_cluster(cluster):
         cluster.wait_until_etcd_is_healthy()
     cluster.start_all_nodes()
     wait_until(lambda: get_gauge(cluster, "etcd_quota_bytes") == QUOTA, "the quota is known")
+
+
+@pytest.fixture
+def small_cluster(cluster):
+    """Its etcd has a quota of QUOTA."""
+    lower_quota(cluster)
     return cluster
 
 
@@ -39,6 +43,35 @@ def read_metadata_logs(cluster):
 
 def put_foreign_key(cluster, key):
     return cluster.run_etcdctl("put", key, input="x" * MIB).returncode == 0
+
+
+def create_large_inode(client, path):
+    client.write_file(path, b"")
+    client.call_library("SetExtendedAttribute", request={
+        "location": make_location(path), "name": encode_bytes("user.a"),
+        "value": encode_bytes("x" * 60_000)})
+
+
+def test_cluster_with_three_times_the_limit_starts_and_saves_snapshots(cluster):
+    """As after an earlier release, whose journal has filled etcd's quota."""
+    files = ExpectedFiles(cluster).write_files(count=1)
+    client = cluster.start_client()
+    paths = [f"/large{index}" for index in range(QUOTA // 4 * 3 // 60_000)]
+    for path in paths:
+        create_large_inode(client, path)
+    for index in range(8):
+        assert put_foreign_key(cluster, f"foreign/{index}")
+    snapshot_count = read_metadata_logs(cluster).count("saved journal snapshot")
+    lower_quota(cluster)
+    files.verify_files()
+    wait_until(lambda: read_metadata_logs(cluster).count("saved journal snapshot") > snapshot_count,
+               "a snapshot is saved")
+    with pytest.raises(ClientError, match="metadata is full"):
+        client.write_file("/new", b"")
+    for path in paths:
+        client.remove_file(path)
+    wait_until(lambda: get_gauge(cluster, "namespace_bytes") < MIB, "the files are deleted")
+    files.verify_files()
 
 
 def test_growth_is_refused_while_everything_else_works(small_cluster, work_directory):

@@ -118,7 +118,8 @@ class MemberStarter {
         "--pre-vote",
         "--strict-reconfig-check=false",  // It refuses changes for 5 s after a peer connects.
         "--snapshot-count=5000",          // Bounds the Raft entries that stay in memory.
-        fmt::format("--quota-backend-bytes={}", options_.quota_bytes),
+        fmt::format("--quota-backend-bytes={}",
+                    options_.quota_bytes * journal::kStoreReserveFactor),
         "--logger=zap",
         "--log-level=warn"};
     if (cluster_token_ != 0) {

@@ -43,7 +43,7 @@ Task<> QuotaMonitor::run() {
       if (should_log) {
         next_log_time = runtime.get_time() + kLogInterval;
         spdlog::error("etcd has reached its quota of {} (alarm NOSPACE); freeing space",
-                      format_size(usage_.capacity_bytes));
+                      format_size(usage_.get_max_bytes()));
       }
       status = co_await recover_from_alarm();
       if (!status && should_log) spdlog::error("etcd is still full: {}", status.error().message);
@@ -85,7 +85,8 @@ Task<> QuotaMonitor::poll_members() {
   if (!has_space_alarm()) {
     for (Member& member : members_) member.forced_defragment_time.reset();
   }
-  usage_ = {quota_bytes.value_or(usage_.capacity_bytes), used_bytes.value_or(usage_.used_bytes)};
+  usage_ = {quota_bytes.value_or(usage_.get_max_bytes()) / journal::kStoreReserveFactor,
+            used_bytes.value_or(usage_.used_bytes)};
   // etcd reports what the recovery from an alarm has freed only after later writes.
   if (has_space_alarm()) used_byte_samples_.fill(0);
   used_byte_samples_.at(poll_count_++ % used_byte_samples_.size()) = usage_.used_bytes;
@@ -204,7 +205,7 @@ Task<Status> QuotaMonitor::clear_space_alarms() {
     CO_RETURN_IF_ERROR(co_await client_.call<api::Alarm>(request));
   }
   spdlog::warn("cleared etcd's alarm NOSPACE; {} of {} are in use", format_size(usage_.used_bytes),
-               format_size(usage_.capacity_bytes));
+               format_size(usage_.get_max_bytes()));
   co_return {};
 }
 

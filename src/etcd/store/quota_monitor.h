@@ -22,7 +22,7 @@ class QuotaMonitor {
  private:
   struct Member {
     std::optional<api::GetStatus::Reply> status;  // Unset if the member did not reply.
-    std::optional<uint64_t> quota_bytes;
+    std::optional<uint64_t> quota_bytes;          // With the reserve of kStoreReserveFactor.
     LocalTime next_query_time;
     // Under an alarm: from then on, it is defragmented even if it reports no free pages.
     std::optional<LocalTime> forced_defragment_time;
@@ -34,7 +34,7 @@ class QuotaMonitor {
   Task<Status> erase_unneeded_keys();
   Task<Status> recover_from_alarm();
   [[nodiscard]] uint64_t get_quota(const Member& member) const {
-    return member.quota_bytes.value_or(usage_.capacity_bytes);
+    return member.quota_bytes.value_or(usage_.get_max_bytes());
   }
   // True if the member has replied, and its file is too large for the alarm to be cleared.
   [[nodiscard]] bool is_full(const Member& member) const;

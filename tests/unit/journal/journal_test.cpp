@@ -430,7 +430,7 @@ TEST(JournalTest, PauseForTheCaptureOfALargeStateEndsNoTerm) {
 TEST(JournalTest, SmallStoreShortensTheIntervalAndPostponesASnapshotThatDoesNotFit) {
   Cluster cluster;
   StoreUsage& usage = cluster.store.get_options().usage;
-  usage = {.capacity_bytes = 32 * kMiB, .used_bytes = 27 * kMiB};
+  usage = {.capacity_bytes = 32 * kMiB, .used_bytes = 83 * kMiB};
   cluster.commit_record(cluster.wait_for_leader(), std::string(2 * kMiB, 'x'));
   cluster.simulator.run_for(30s);
   EXPECT_EQ(cluster.store.get_snapshot().index, 0);
