@@ -9,7 +9,9 @@ namespace {
 constexpr Duration kMaintenanceInterval = 500ms;
 // Beyond either limit the server refuses new work.
 constexpr uint64_t kMaxPendingJournalBytes = 32 * kMiB;
-constexpr size_t kMaxRunningRequestCount = 131'072;
+constexpr SizeLimit kRunningRequestCount{"running_requests", 131'072, 16};
+// So many requests that wait for a lock do not count, since its holder may need further requests.
+constexpr size_t kMaxUncountedLockWaiterCount = 1 << 20;
 
 template <typename M>
 constexpr bool kMayInvalidateQuotaGrants =
@@ -96,6 +98,9 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
                             "the request has taken effect, but a failover has lost its reply");
       }
     }
+  }
+  if constexpr (std::is_same_v<M, pb::SetLock>) {
+    policy.is_refused_under_overload = call.request.lock().type() != pb::LOCK_TYPE_UNLOCKED;
   }
   if (status) status = admit_request(*caller, context, policy);
   if constexpr (requires { call.request.has_send_time(); }) {
@@ -212,9 +217,12 @@ void ActiveService::add_open_grants(const Caller& caller, const pb::Open::Reques
 
 Status ActiveService::admit_request(Caller& caller, const pb::RequestContext& context,
                                     Policy policy) {
+  const size_t max_running_count =
+      term_.runtime.get_size_limit(kRunningRequestCount) +
+      std::min(locks_.get_waiter_count(), kMaxUncountedLockWaiterCount);
   if (policy.is_refused_under_overload &&
       (term_.get_pending_bytes() > kMaxPendingJournalBytes ||
-       dispatcher_.get_running_count() + pending_reply_count_ > kMaxRunningRequestCount)) {
+       dispatcher_.get_running_count() + pending_reply_count_ > max_running_count)) {
     term_.metrics.overload_refusals.Increment();
     return make_error(ErrorCode::kRetryLater, "metadata server {} is overloaded",
                       term_.options.name);

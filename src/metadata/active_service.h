@@ -97,7 +97,7 @@ class ActiveService {
   DirectoryLeases directory_leases_{term_, cache_leases_};
   ReplicaTracker tracker_{term_, servers_};
   UpdateStream updates_{term_, servers_, tracker_};
-  AbortFlusher abort_flusher_{term_};
+  AbortFlusher abort_flusher_{term_, servers_};
   Repair repair_{term_, servers_, tracker_};
   Rebalancer rebalancer_{term_, servers_, repair_};
   PendingDeletions pending_deletions_{term_, grace_};

@@ -203,7 +203,7 @@ HealthInputs collect_health_inputs(const Term& term) {
           .usage = term.get_store_usage(),
           .cluster_time = term.get_time(),
           .wall_time_ns = term.runtime.get_wall_time_ns(),
-          .namespace_bytes = term.state.namespace_bytes,
+          .namespace_bytes = estimate_metadata_bytes(term.state),
           .incomplete_file_count = term.state.incomplete_file_ids.size()};
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "metadata/namespace/path_resolution.h"
+#include "metadata/namespace/permissions.h"
 #include "protocol/system_attributes.h"
 
 namespace leasefs::metadata {
@@ -12,6 +13,8 @@ namespace {
 
 // Linux limits the value of an extended attribute to 64 KiB.
 constexpr size_t kMaxAttributePageSize = 60 * kKiB;
+// Only names that agree in their first 200 bytes need a count.
+constexpr uint64_t kMaxSkippedEntryCount = 65'536;
 
 // Removes the last `elements` of `page` until it fits into an attribute, and keeps at least one.
 // Returns true if it has removed any.
@@ -80,12 +83,15 @@ Result<std::string> InspectionAttributes::read_directory_page(const Caller& call
   }
   ASSIGN_OR_RETURN(const Inode* directory,
                    resolve_inode(term_.state, caller.credentials, location));
+  RETURN_IF_ERROR(check_access(caller.credentials, *directory, R_OK));
+  if (skipped_count > kMaxSkippedEntryCount) {
+    return make_error(ErrorCode::kLimitExceeded, "the cursor skips {} entries; the limit is {}",
+                      skipped_count, kMaxSkippedEntryCount);
+  }
   pb::ReadDirectory::Request request;
   *request.mutable_location() = location;
-  request.set_start_after(cursor.substr(separator + 1));
-  const std::vector<NamedInode> skipped_entries =
-      term_.state.entries.list_entries(directory->get_id(), request.start_after(), skipped_count);
-  if (!skipped_entries.empty()) request.set_start_after(skipped_entries.back().name);
+  request.set_start_after(term_.state.entries.skip_entries(
+      directory->get_id(), cursor.substr(separator + 1), skipped_count));
   ASSIGN_OR_RETURN(auto page, names_.read_directory(caller, request));
   if (limit_page_size(page, *page.mutable_entries())) page.set_has_more(true);
   return page.SerializeAsString();

@@ -48,6 +48,8 @@ ControlLoop::ControlLoop(SharedContext& server, DiskRouter& router, DiskManager&
   dispatcher_.add_handler(rpc::Role::kServer, this, &ControlLoop::handle_apply_fences);
   dispatcher_.add_handler(rpc::Role::kServer, this, &ControlLoop::handle_update_replicas);
   dispatcher_.add_handler(rpc::Role::kServer, &usage_meter_, &UsageMeter::measure_replicas);
+  dispatcher_.add_handler(rpc::Role::kServer, &usage_meter_,
+                          &UsageMeter::list_unversioned_replicas);
   dispatcher_.add_handler(rpc::Role::kServer, &key_policies_, &KeyPolicyStore::exchange_policies);
   dispatcher_.add_handler(rpc::Role::kServer, &server_lists_, &ServerListStore::save_list);
   dispatcher_.add_handler(rpc::Role::kServer, &inventory_, &Inventory::describe_disks);

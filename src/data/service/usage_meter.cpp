@@ -37,6 +37,25 @@ Task<Result<rpc::Response<pb::MeasureReplicas>>> UsageMeter::measure_replicas(
   co_return reply;
 }
 
+Task<Result<rpc::Response<pb::ListUnversionedReplicas>>> UsageMeter::list_unversioned_replicas(
+    rpc::Call<pb::ListUnversionedReplicas> call) {
+  CO_RETURN_IF_ERROR(router_.check_started());
+  pb::ListUnversionedReplicas::Reply reply;
+  for (const DiskPointer& disk : router_.list_disks()) {
+    const ReplicaTable& replicas = disk->get_replicas();
+    for (const FileId file_id : call.request.file_ids()) {
+      for (ReplicaPointer replica = replicas.find_next_replica({file_id, 0});
+           replica && replica->get_key().file_id == file_id;
+           replica = replicas.find_next_replica(replica->get_key().get_successor())) {
+        if (replica->get_version() > 0 || !replica->may_have_batches()) continue;
+        reply.add_file_ids(file_id);
+        reply.add_stripes(replica->get_key().stripe);
+      }
+    }
+  }
+  co_return reply;
+}
+
 Task<pb::MeasureReplicas::Measurement> UsageMeter::measure_replica(pb::MeasureReplicas::Query query,
                                                                    LocalTime deadline) {
   pb::MeasureReplicas::Measurement measurement;

@@ -1,4 +1,4 @@
-// Tells the metadata server how many bytes of a file the replicas hold, for its quota.
+// Tells the metadata server what the replicas of a file hold, for its quota and its abort records.
 #pragma once
 
 #include "data/service/disk_router.h"
@@ -13,6 +13,8 @@ class UsageMeter {
 
   Task<Result<rpc::Response<pb::MeasureReplicas>>> measure_replicas(
       rpc::Call<pb::MeasureReplicas> call);
+  Task<Result<rpc::Response<pb::ListUnversionedReplicas>>> list_unversioned_replicas(
+      rpc::Call<pb::ListUnversionedReplicas> call);
 
  private:
   Task<pb::MeasureReplicas::Measurement> measure_replica(pb::MeasureReplicas::Query query,

@@ -227,7 +227,14 @@ Result<pb::PurgeFiles::Reply> FindService::purge_files(const Caller& caller,
     if (reply.outcomes(index) != pb::PurgeFiles::REMOVED || request.is_dry_run()) continue;
     cost += kNameRemovalCost + state.files.at(item.file_id()).stripes.get_entries().size();
     stored::Record record;
-    add_trash_entry(record, term_, caller.credentials, *path);
+    if (const Status status = add_trash_entry(record, term_, caller.credentials, *path); !status) {
+      // The earlier outcomes must reach the caller. Its repetition of this item then fails.
+      if (std::ranges::count(reply.outcomes(), pb::PurgeFiles::REMOVED) == 1) {
+        return tl::unexpected(status.error());
+      }
+      reply.set_outcomes(index, pb::PurgeFiles::RETRY);
+      break;
+    }
     remove_entry(record, *path);
     term_.write_record(std::move(record));
   }

@@ -6,6 +6,7 @@
 #include "metadata/migration/migration_target.h"
 #include "metadata/namespace/incomplete_file_service.h"
 #include "metadata/namespace/inode_records.h"
+#include "metadata/namespace/metadata_space.h"
 #include "metadata/namespace/permissions.h"
 #include "metadata/quota/usage_auditor.h"
 #include "protocol/open_request.h"
@@ -186,6 +187,10 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
       co_return request.shared_layout_id();
     }
 
+    // A descriptor that is already open stays usable.
+    if (get_previous_access(term_, *file, request) == 0) {
+      CO_RETURN_IF_ERROR(check_metadata_space(term_, Growth::kLayout));
+    }
     InitialGrant grant{.file_id = file->id, .iomode = request.iomode()};
     // If all ranks of a job open with `truncate`, each would recall the grant of the one before it.
     const bool is_shared_truncate = request.truncate() && file->open_transaction_count > 0;
@@ -358,6 +363,10 @@ Task<Status> LayoutService::grant_segment(const Caller& caller,
     SegmentSet segments = layout->segments;
     segments.raise_iomode(range, iomode);
     CO_RETURN_IF_ERROR(check_segment_count(term_, *layout, segments));
+    if (segments.get_segments().size() >
+        std::max<size_t>(layout->segments.get_segments().size(), 1)) {
+      CO_RETURN_IF_ERROR(check_metadata_space(term_, Growth::kLayout));
+    }
     if (is_writable) CO_RETURN_IF_ERROR(prepare_for_writing(term_.state.files.at(file_id)));
     stored::Record record;
     stored::SegmentChange& change = *record.add_mutations()->mutable_grant_segment();

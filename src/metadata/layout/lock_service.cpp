@@ -1,6 +1,6 @@
 #include "metadata/layout/lock_service.h"
 
-#include <algorithm>
+#include "metadata/namespace/metadata_space.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -8,6 +8,10 @@ namespace {
 constexpr Duration kWaitTimeout = 1s;
 constexpr Duration kClosingLockTimeout = 500ms;
 constexpr Duration kPositionRetention = 2s;
+// A request waits for all conflicting locks, so those beyond this count can be recorded later.
+constexpr SizeLimit kRecordedConflictCount{"recorded_lock_conflicts", 256};
+// A release visits this many waiters that it cannot wake. Later ones notice it at their timeout.
+constexpr SizeLimit kSkippedWaiterCount{"skipped_lock_waiters", 1024};
 
 }  // namespace
 
@@ -21,11 +25,13 @@ class LockService::Waiter {
         key_(file_id, lock.client_id, lock.owner, lock.is_flock),
         sequence_(service.take_position(key_)) {
     service.queues_[file_id].emplace(sequence_, this);
+    ++service.waiter_count_;
   }
   Waiter(const Waiter&) = delete;
   ~Waiter() {
     auto& queue = service_.queues_.at(file_id_);
     queue.erase(sequence_);
+    --service_.waiter_count_;
     if (queue.empty()) service_.queues_.erase(file_id_);
     pass_turn();
   }
@@ -93,7 +99,7 @@ Status LockService::check_request(const Caller& caller, FileId file_id, const Lo
   // Unlocking the middle of a range adds one too; unlocking the whole file never does.
   if (client.lock_count >= (is_unlock ? 2 : 1) * kMaxLockCount &&
       !(is_unlock && lock.range == kWholeFile)) {
-    return make_error(ErrorCode::kLimitExceeded, "client {} holds {} locks; the limit is {}",
+    return make_error(ErrorCode::kTooManyLocks, "client {} holds {} locks; the limit is {}",
                       caller.client_id, client.lock_count, kMaxLockCount);
   }
   if (is_unlock || find_open_file(caller, file_id) != nullptr) return {};
@@ -116,9 +122,11 @@ const Lock* LockService::find_conflict(FileId file_id, const Lock& lock) const {
 }
 
 void LockService::record_conflicts(FileId file_id, const Lock& lock) {
-  for (const Lock& held : term_.state.locks.at(file_id).get_locks()) {
-    if (held.conflicts_with(lock)) sessions_.get_lease_timers().record_conflict(held.client_id);
-  }
+  uint64_t remaining_count = term_.runtime.get_size_limit(kRecordedConflictCount);
+  term_.state.locks.at(file_id).visit_conflicts(lock, [&](const Lock& held) {
+    sessions_.get_lease_timers().record_conflict(held.client_id);
+    return --remaining_count > 0;
+  });
 }
 
 Task<Result<std::optional<Lock>>> LockService::wait_until_free(const Caller& caller, FileId file_id,
@@ -153,6 +161,9 @@ Task<Status> LockService::acquire_lock(const Caller& caller, const pb::SetLock::
     co_return make_error(ErrorCode::kWouldBlock, "client {} has locked [{}, {}) of file {}",
                          conflict->client_id, conflict->range.offset, conflict->range.end, file_id);
   }
+  if (lock.type != pb::LOCK_TYPE_UNLOCKED) {
+    CO_RETURN_IF_ERROR(check_metadata_space(term_, Growth::kLock));
+  }
   stored::Record record;
   if (term_.state.files.contains(file_id)) {
     stored::SetLock& change = *record.add_mutations()->mutable_set_lock();
@@ -170,19 +181,20 @@ Task<Status> LockService::acquire_lock(const Caller& caller, const pb::SetLock::
 void LockService::wake_waiters(FileId file_id, ByteRange range) {
   const auto* queue = find_value(queues_, file_id);
   if (queue == nullptr) return;
-  std::vector<const Lock*> reserved_locks;
+  LockTable reserved_locks;
+  uint64_t remaining_count = term_.runtime.get_size_limit(kSkippedWaiterCount);
   for (const auto& [sequence, waiter] : *queue) {
     const Lock& lock = waiter->lock;
-    if (!waiter->has_turn) {
-      const auto conflicts = [&](const Lock* reserved) { return reserved->conflicts_with(lock); };
-      if (!lock.range.overlaps(range) || std::ranges::any_of(reserved_locks, conflicts) ||
-          find_conflict(file_id, lock) != nullptr) {
-        continue;
-      }
+    const bool is_woken = !waiter->has_turn && lock.range.overlaps(range) &&
+                          reserved_locks.find_conflict(lock) == nullptr &&
+                          find_conflict(file_id, lock) == nullptr;
+    if (is_woken) {
       waiter->has_turn = true;
       woken_.notify_key(sequence);
+    } else if (remaining_count-- == 0) {
+      return;
     }
-    reserved_locks.push_back(&lock);
+    if (waiter->has_turn) reserved_locks.set_lock(lock);
   }
 }
 

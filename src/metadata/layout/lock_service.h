@@ -17,6 +17,8 @@ class LockService {
                                             const pb::SetLock::Request& request);
   Task<Result<pb::TestLock::Reply>> test_lock(const Caller& caller,
                                               const pb::TestLock::Request& request);
+  // The requests that wait for a lock.
+  [[nodiscard]] size_t get_waiter_count() const { return waiter_count_; }
 
  private:
   class Waiter;
@@ -31,7 +33,7 @@ class LockService {
   // Returns null unless the caller has the file open; with a per-user key, for reading or writing.
   [[nodiscard]] const File* find_open_file(const Caller& caller, FileId file_id) const;
   [[nodiscard]] const Lock* find_conflict(FileId file_id, const Lock& lock) const;
-  // Tells LeaseTimers of the holders of all locks that conflict with `lock`.
+  // Tells LeaseTimers of the holders of the first locks that conflict with `lock`.
   void record_conflicts(FileId file_id, const Lock& lock);
   // Returns the lock that still conflicts at the timeout, if any. Enters `waiter` into the queue if
   // it has to wait.
@@ -46,6 +48,7 @@ class LockService {
   Term& term_;
   Sessions& sessions_;
   uint64_t last_sequence_ = 0;
+  size_t waiter_count_ = 0;
   absl::flat_hash_map<FileId, std::map<uint64_t, Waiter*>> queues_;  // By sequence.
   // A waiter whose attempt timed out continues at its position with its next attempt.
   std::map<OwnerKey, SavedPosition> saved_positions_;

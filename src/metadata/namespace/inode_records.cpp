@@ -170,6 +170,7 @@ Result<FileId> add_new_inode(stored::Record& record, Term& term, const DataServe
   RETURN_IF_ERROR(check_new_entry(credentials, path, S_ISDIR(mode)));
   RETURN_IF_ERROR(check_node_type(credentials, request));
   RETURN_IF_ERROR(check_metadata_space(term));
+  if (S_ISDIR(mode)) RETURN_IF_ERROR(term.state.usage.check_depth(path.directory->get_id()));
   if (S_ISDIR(mode) && has_scheme(request.striping())) {
     RETURN_IF_ERROR(servers.check_scheme(get_scheme(request.striping())));
   }

@@ -57,10 +57,9 @@ Status check_rename(const State& state, const pb::Credentials& credentials,
   RETURN_IF_ERROR(target.inode == nullptr ? check_new_entry(credentials, target, is_directory)
                                           : check_removal(credentials, target, is_directory));
   // The directory's ".." entry changes.
-  if (is_directory && source.directory != target.directory) {
-    return check_access(credentials, *source.inode, W_OK);
-  }
-  return {};
+  if (!is_directory || source.directory == target.directory) return {};
+  RETURN_IF_ERROR(check_access(credentials, *source.inode, W_OK));
+  return state.usage.check_depth(target.directory->get_id(), source.inode->get_id());
 }
 
 }  // namespace
@@ -102,7 +101,7 @@ Result<pb::Link::Reply> NamespaceService::link_inode(const Caller& caller,
     return make_error(ErrorCode::kNotFound, "inode {} has been unlinked", file_id);
   }
   if (inode->link_count >= kMaxLinkCount) {
-    return make_error(ErrorCode::kLimitExceeded, "inode {} has {} links", file_id, kMaxLinkCount);
+    return make_error(ErrorCode::kTooManyLinks, "inode {} has {} links", file_id, kMaxLinkCount);
   }
   RETURN_IF_ERROR(check_metadata_space(term_));
   RETURN_IF_ERROR(
@@ -124,7 +123,7 @@ Result<pb::Remove::Reply> NamespaceService::remove_name(const Caller& caller,
   RETURN_IF_ERROR(directory_leases_.check_changes({path.inode}, {path.directory}));
   RETURN_IF_ERROR(sessions_.check_deadline(caller, request.location()));
   stored::Record record;
-  add_trash_entry(record, term_, caller.credentials, path);
+  RETURN_IF_ERROR(add_trash_entry(record, term_, caller.credentials, path));
   remove_entry(record, path);
   sessions_.write_outcome(caller, std::move(record));
   return {};
@@ -154,8 +153,10 @@ Result<pb::Rename::Reply> NamespaceService::rename_entry(const Caller& caller,
     RETURN_IF_ERROR(sessions_.check_deadline(caller, request.source(), /*includes_tree=*/true));
     RETURN_IF_ERROR(sessions_.check_deadline(caller, request.target()));
     if (target.inode != nullptr) {
-      add_trash_entry(record, term_, caller.credentials, target);
+      RETURN_IF_ERROR(add_trash_entry(record, term_, caller.credentials, target));
       remove_entry(record, target);
+    } else if (target.name.size() > source.name.size()) {
+      RETURN_IF_ERROR(check_metadata_space(term_, Growth::kLongerName));
     }
     remove_entry(record, source);
     add_entry(record, target, source.inode->get_id());

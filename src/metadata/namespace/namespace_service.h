@@ -11,7 +11,7 @@ class QuotaGrants;
 
 class NamespaceService {
  public:
-  static constexpr uint32_t kMaxLinkCount = 1 << 20;
+  static constexpr uint32_t kMaxLinkCount = 65'000;  // As in ext4.
 
   NamespaceService(Term& term, Sessions& sessions, const DataServers& servers,
                    DirectoryLeases& directory_leases, QuotaGrants& quota_grants)

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "metadata/namespace/metadata_space.h"
 #include "metadata/placement/file_scan.h"
 #include "metadata/placement/move_budget.h"
 
@@ -76,6 +77,7 @@ void Repair::schedule_file(FileId file_id) {
 
 Status Repair::prepare_for_writing(const File& file) {
   if (!file.writer_ids.empty()) return {};
+  RETURN_IF_ERROR(check_metadata_space(term_, Growth::kStripes));
   if (const Status* refusal = find_value(grant_refusals_, file.id)) return *refusal;
   const FilePlan plan = plan_file(file, {.is_written = true});
   for (const ServerId server_id : plan.draining_server_ids) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "metadata/placement/file_scan.h"
 #include "metadata/placement/merge_monitor.h"
 
 namespace leasefs::metadata {
@@ -438,11 +439,13 @@ Task<> ReplicaTracker::trim_records() {
       }
     }
     completing_file_ids_.clear();
+    ScanPacer pacer(term_.runtime);
     for (FileId file_id : std::exchange(progressed_file_ids_, {})) {
       if (!files_.contains(file_id)) continue;
       const File& file = term_.state.files.at(file_id);
       trim_file(file);
       if (is_fully_replicated(file)) files_.erase(file_id);
+      if (pacer.count_file(file)) co_await pacer.pause_scan();
     }
   }
 }

@@ -380,12 +380,17 @@ Task<> UpdateStream::poll_replicas() {
   while (true) {
     co_await sleep_for(term_.runtime, kUpdatePollInterval);
     const auto& files = tracker_.get_replicating_files();
-    auto position = files.lower_bound(next_file_id);
-    for (size_t count = 0; position != files.end() && count < max_file_count; ++count) {
-      queue_lagging_replicas(term_.state.files.at(position++->first), true);
+    ScanPacer pacer(term_.runtime);
+    for (size_t count = 0; count < max_file_count; ++count) {
+      const auto position = files.lower_bound(next_file_id);
+      if (position == files.end()) break;
+      const File& file = term_.state.files.at(position->first);
+      next_file_id = file.id + 1;
+      queue_lagging_replicas(file, true);
       request_distribution();
+      if (pacer.count_file(file)) co_await pacer.pause_scan();
     }
-    next_file_id = position == files.end() ? 0 : position->first;
+    if (files.lower_bound(next_file_id) == files.end()) next_file_id = 0;
   }
 }
 

@@ -23,6 +23,16 @@ std::vector<NamedInode> EntryTable::list_entries(FileId directory_id, std::strin
   return entries;
 }
 
+std::string EntryTable::skip_entries(FileId directory_id, std::string start_after,
+                                     size_t max_count) const {
+  const Names* names = find_value(directories_, directory_id);
+  if (names == nullptr) return start_after;
+  const auto first = names->upper_bound(start_after);
+  auto end = first;
+  for (; end != names->end() && max_count > 0; --max_count) ++end;
+  return end == first ? start_after : std::prev(end)->first;
+}
+
 void EntryTable::set_entry(FileId directory_id, std::string_view name, FileId file_id) {
   Names& names = directories_[directory_id];
   if (file_id != 0) {

@@ -23,6 +23,9 @@ class EntryTable {
   [[nodiscard]] std::vector<NamedInode> list_entries(FileId directory_id,
                                                      std::string_view start_after,
                                                      size_t max_count) const;
+  // Returns the last name that list_entries() would, or `start_after` if there is none.
+  [[nodiscard]] std::string skip_entries(FileId directory_id, std::string start_after,
+                                         size_t max_count) const;
   // A `file_id` of 0 removes the entry.
   void set_entry(FileId directory_id, std::string_view name, FileId file_id);
 

@@ -85,6 +85,10 @@ class RecordApplier {
   void abort_transaction(File& file, LayoutId layout_id);
   void queue_abort_record(File& file, LayoutId layout_id);
   Status flush_aborts(FileId file_id);
+  Status record_aborts(const stored::RecordAborts& change);
+  // The layouts have just left aborted_layout_ids.
+  void append_abort_records(File& file, const absl::btree_set<LayoutId>& aborted_ids,
+                            std::span<const IndexedCount> stripes);
   Status set_size(const stored::SetSize& change);
   Status advance_epoch(FileId file_id);
   Status set_placement(const stored::SetPlacement& change);

@@ -210,6 +210,13 @@ void write_retentions(const State& state, SnapshotWriter& writer) {
   }
 }
 
+// True for the kinds that a snapshot has up to its last directory entry.
+bool is_tree_mutation(const stored::Mutation& mutation) {
+  return mutation.has_set_settings() || mutation.has_put_server() || mutation.has_add_fence() ||
+         mutation.has_create_inode() || mutation.has_set_attributes() ||
+         mutation.has_set_extended_attribute() || mutation.has_add_entry();
+}
+
 }  // namespace
 
 std::string serialize_snapshot(const State& state) {
@@ -254,11 +261,16 @@ Result<std::string_view> take_snapshot_record(std::string_view& bytes) {
 
 Status restore_snapshot(std::string_view bytes, State& state) {
   state = State();
+  state.usage.start_loading();
   while (!bytes.empty()) {
-    ASSIGN_OR_RETURN(const std::string_view record, take_snapshot_record(bytes));
-    RETURN_IF_ERROR(apply_serialized_record(state, record));
+    ASSIGN_OR_RETURN(const std::string_view record_bytes, take_snapshot_record(bytes));
+    ASSIGN_OR_RETURN(const stored::Record record, parse_record(record_bytes));
+    if (!std::ranges::all_of(record.mutations(), is_tree_mutation)) {
+      RETURN_IF_ERROR(state.usage.finish_loading());
+    }
+    RETURN_IF_ERROR(apply_record(state, record));
   }
-  return {};
+  return state.usage.finish_loading();
 }
 
 }  // namespace leasefs::metadata

@@ -203,6 +203,8 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
       return commit_transaction(mutation.commit());
     case Kind::kFlushAborts:
       return flush_aborts(mutation.flush_aborts());
+    case Kind::kRecordAborts:
+      return record_aborts(mutation.record_aborts());
     case Kind::kSetSize:
       return set_size(mutation.set_size());
     case Kind::kSetLostRanges:
@@ -345,18 +347,17 @@ Status RecordApplier::set_lock(const stored::SetLock& change) {
   RETURN_IF_ERROR(get_file(change.file_id()));
   const Lock lock = decode_lock(change.client_id(), change.lock());
   LockTable& table = state_.locks[change.file_id()];
-  table.set_lock(lock);
+  if (table.set_lock(lock)) effects_.released_locks.push_back({change.file_id(), lock.range});
   update_lock_count(lock.client_id, change.file_id(), table.count_client_locks(lock.client_id));
   if (table.get_locks().empty()) state_.locks.erase(change.file_id());
-  if (lock.type != pb::LOCK_TYPE_EXCLUSIVE) {
-    effects_.released_locks.push_back({change.file_id(), lock.range});
-  }
   return {};
 }
 
 void RecordApplier::update_lock_count(ClientId client_id, FileId file_id, size_t count) {
   Client& client = state_.clients.at(client_id);
-  client.lock_count += count - std::exchange(client.lock_counts[file_id], count);
+  const size_t change = count - std::exchange(client.lock_counts[file_id], count);
+  client.lock_count += change;
+  state_.lock_count += change;
   if (count == 0) client.lock_counts.erase(file_id);
 }
 

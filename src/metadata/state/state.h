@@ -212,7 +212,8 @@ struct State {
   std::vector<stored::Server> servers;
   IdMap<Inode> inodes;
   EntryTable entries;
-  // An estimate of the snapshot bytes of all inodes, entries and extended attributes.
+  // An estimate of the snapshot bytes of all inodes, entries, extended attributes, stripes
+  // and trash entries.
   uint64_t namespace_bytes = 0;
   IdMap<File> files;
   absl::btree_map<uint64_t, SharedRing> rings;  // By id.
@@ -230,6 +231,8 @@ struct State {
   absl::node_hash_map<ClientId, Client> clients;  // Iterate with get_sorted_client_ids().
   absl::flat_hash_map<uint64_t, ClientId> clients_by_verifier;
   std::map<FileId, LockTable> locks;
+  uint64_t lock_count = 0;           // Of all clients.
+  uint64_t segment_count = 0;        // Of all layouts.
   std::deque<stored::Fence> fences;  // In ascending order of fence_id.
   UsageTable usage;
   TrashTable trash;

@@ -225,26 +225,49 @@ void RecordApplier::queue_abort_record(File& file, LayoutId layout_id) {
   effects_.files_with_new_aborts.push_back(file.id);
 }
 
-// One record covers each run of aborted layouts that no remaining layout of the file interrupts.
 Status RecordApplier::flush_aborts(FileId file_id) {
   ASSIGN_OR_RETURN(File * file, get_file(file_id));
-  const absl::btree_set<LayoutId> aborted_ids = std::exchange(file->aborted_layout_ids, {});
-  state_.file_ids_with_aborts.set_membership(file_id, false);
   std::vector<IndexedCount> all_stripes(file->stripes.size());
   for (uint32_t stripe = 0; stripe < all_stripes.size(); ++stripe)
     all_stripes[stripe].index = stripe;
+  append_abort_records(*file, std::exchange(file->aborted_layout_ids, {}), all_stripes);
+  return {};
+}
+
+Status RecordApplier::record_aborts(const stored::RecordAborts& change) {
+  ASSIGN_OR_RETURN(File * file, get_file(change.file_id()));
+  absl::btree_set<uint32_t> indexes;
+  for (const auto& entry : file->stripes.get_entries()) indexes.insert(indexes.end(), entry.index);
+  for (const uint32_t index : change.unversioned_stripes()) {
+    RETURN_IF_ERROR(check_stripe(*file, index));
+    indexes.insert(index);
+  }
+  std::vector<IndexedCount> stripes;
+  stripes.reserve(indexes.size());
+  for (const uint32_t index : indexes) stripes.push_back({index});
+  absl::btree_set<LayoutId> aborted_ids;
+  for (const LayoutId layout_id : change.layout_ids()) {
+    if (file->aborted_layout_ids.erase(layout_id) > 0) aborted_ids.insert(layout_id);
+  }
+  append_abort_records(*file, aborted_ids, stripes);
+  return {};
+}
+
+// One record covers each run of aborted layouts that no remaining layout of the file interrupts.
+void RecordApplier::append_abort_records(File& file, const absl::btree_set<LayoutId>& aborted_ids,
+                                         std::span<const IndexedCount> stripes) {
+  state_.file_ids_with_aborts.set_membership(file.id, !file.aborted_layout_ids.empty());
   for (auto first = aborted_ids.begin(); first != aborted_ids.end();) {
-    const auto survivor = file->layout_ids.upper_bound(*first);
+    const auto survivor = file.layout_ids.upper_bound(*first);
     const auto end =
-        survivor == file->layout_ids.end() ? aborted_ids.end() : aborted_ids.lower_bound(*survivor);
+        survivor == file.layout_ids.end() ? aborted_ids.end() : aborted_ids.lower_bound(*survivor);
     const StripeRecord record{
         .kind = pb::RECORD_ABORT, .first_operand = *first, .second_operand = *std::prev(end)};
-    append_records(*file, record, all_stripes);
+    append_records(file, record, stripes);
     first = end;
   }
-  ++file->change_count;
-  effects_.files_with_new_records.push_back(file_id);
-  return {};
+  ++file.change_count;
+  effects_.files_with_new_records.push_back(file.id);
 }
 
 Status RecordApplier::set_size(const stored::SetSize& change) {

@@ -142,6 +142,7 @@ void RecordApplier::set_segments(File& file, Layout& layout, SegmentSet segments
     if (iomode != pb::IOMODE_EXCLUSIVE) continue;
     file.exclusive_segments.erase({range.end, range.offset, layout.id});
   }
+  state_.segment_count += segments.get_segments().size() - layout.segments.get_segments().size();
   layout.segments = std::move(segments);
   uint64_t shared_end = 0;
   for (const auto& [range, iomode] : layout.segments.get_segments()) {

@@ -6,16 +6,6 @@ namespace {
 
 constexpr size_t kMaxCommandReplyCount = 4096;
 
-uint64_t estimate_entry_bytes(const stored::TrashEntry& entry) {
-  constexpr uint64_t kBytesPerTrashEntry = 56;
-  constexpr uint64_t kBytesPerAncestor = 20;
-  uint64_t byte_count = kBytesPerTrashEntry + entry.path().size();
-  for (const stored::TrashAncestor& ancestor : entry.ancestors()) {
-    byte_count += kBytesPerAncestor + ancestor.access_acl().ByteSizeLong();
-  }
-  return byte_count;
-}
-
 Status check_directory(const State& state, FileId directory_id) {
   const Inode* inode = state.find_inode(directory_id);
   if (inode != nullptr && inode->is_directory()) return {};
@@ -90,7 +80,7 @@ Status RecordApplier::add_trash_entry(const stored::TrashEntry& entry) {
   if (!state_.trash.add_entry(entry)) {
     return make_error(ErrorCode::kCorrupt, "trash entry {} exists", entry.entry_id());
   }
-  state_.namespace_bytes += estimate_entry_bytes(entry);
+  state_.namespace_bytes += estimate_trash_entry_bytes(entry);
   return {};
 }
 
@@ -100,7 +90,7 @@ Status RecordApplier::remove_trash_entry(uint64_t entry_id) {
     return make_error(ErrorCode::kCorrupt, "the record names the unknown trash entry {}", entry_id);
   }
   const UsageUpdate update(state_, entry->file_id());
-  state_.namespace_bytes -= estimate_entry_bytes(*entry);
+  state_.namespace_bytes -= estimate_trash_entry_bytes(*entry);
   ASSIGN_OR_RETURN(const Inode* inode, get_inode(entry->file_id()));
   deletion_candidates_.push_back(inode->get_id());
   state_.trash.remove_entry(entry_id);

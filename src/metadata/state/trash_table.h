@@ -12,6 +12,9 @@
 
 namespace leasefs::metadata {
 
+// Its size in a snapshot.
+uint64_t estimate_trash_entry_bytes(const stored::TrashEntry& entry);
+
 class TrashTable {
  public:
   // The second member of each is an entry id.
@@ -30,6 +33,8 @@ class TrashTable {
     return find_latest_entry(file_id) != nullptr;
   }
   [[nodiscard]] const stored::TrashEntry* find_latest_entry(FileId file_id) const;
+  // The sum of estimate_trash_entry_bytes().
+  [[nodiscard]] uint64_t get_entry_bytes() const { return entry_bytes_; }
   [[nodiscard]] const Entries& get_entries() const { return entries_; }
   [[nodiscard]] const absl::btree_set<PathKey>& get_path_index() const { return path_index_; }
   [[nodiscard]] const absl::btree_set<ExpiryKey>& get_expiry_index() const { return expiry_index_; }
@@ -42,6 +47,7 @@ class TrashTable {
   absl::btree_set<PathKey> path_index_;
   absl::btree_set<ExpiryKey> expiry_index_;
   absl::btree_set<InodeKey> inode_index_;
+  uint64_t entry_bytes_ = 0;
 };
 
 }  // namespace leasefs::metadata

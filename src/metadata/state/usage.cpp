@@ -46,15 +46,69 @@ void UsageTable::remove_charge(Charge charge) {
 void UsageTable::add_to_ancestors(FileId directory_id, const Usage& usage) {
   while (Directory* directory = find_value(directories_, directory_id)) {
     directory->usage += usage;
-    directory_id = directory->parent_id;
+    directory_id = is_loading_ ? 0 : directory->parent_id;
   }
 }
 
 void UsageTable::toggle_link_digest(FileId directory_id, uint64_t digest) {
   while (Directory* directory = digest != 0 ? find_value(directories_, directory_id) : nullptr) {
     directory->link_digest ^= digest;
+    directory_id = is_loading_ ? 0 : directory->parent_id;
+  }
+}
+
+void UsageTable::update_heights(FileId directory_id, std::optional<uint32_t> old_height,
+                                std::optional<uint32_t> new_height) {
+  while (Directory* directory =
+             old_height != new_height ? find_value(directories_, directory_id) : nullptr) {
+    const uint32_t previous_height = directory->get_height();
+    auto& counts = directory->subdirectory_counts;
+    if (new_height) ++counts[*new_height];
+    if (old_height && --counts[*old_height] == 0) counts.erase(*old_height);
+    old_height = previous_height;
+    new_height = directory->get_height();
     directory_id = directory->parent_id;
   }
+}
+
+uint32_t UsageTable::get_depth(FileId directory_id) const {
+  uint32_t depth = 0;
+  while ((directory_id = get_parent_id(directory_id)) != 0) ++depth;
+  return depth;
+}
+
+Status UsageTable::check_depth(FileId parent_id, FileId moved_id) const {
+  const uint32_t depth = get_depth(parent_id) + 1;
+  // An earlier release may have created a deeper tree.
+  if (moved_id != 0 && depth <= get_depth(moved_id)) return {};
+  const uint32_t max_depth = depth + (moved_id != 0 ? directories_.at(moved_id).get_height() : 0);
+  if (max_depth <= kMaxDepth) return {};
+  return make_error(ErrorCode::kNameTooLong, "a directory would have depth {}; the limit is {}",
+                    max_depth, kMaxDepth);
+}
+
+// Each directory is added to its parent after all of its subdirectories. The sums do not depend on
+// the order of the hash table.
+Status UsageTable::finish_loading() {
+  if (!std::exchange(is_loading_, false)) return {};
+  absl::flat_hash_map<FileId, size_t> pending_counts;
+  for (const auto& [id, directory] : directories_) ++pending_counts[directory.parent_id];
+  std::vector<const Directory*> complete;
+  for (const auto& [id, directory] : directories_) {
+    if (!pending_counts.contains(id)) complete.push_back(&directory);
+  }
+  for (size_t index = 0; index < complete.size(); ++index) {
+    const Directory& directory = *complete[index];
+    Directory* parent = find_value(directories_, directory.parent_id);
+    if (parent == nullptr) continue;
+    parent->usage += directory.usage;
+    parent->link_digest ^= directory.link_digest;
+    ++parent->subdirectory_counts[directory.get_height()];
+    if (--pending_counts[directory.parent_id] == 0) complete.push_back(parent);
+  }
+  if (complete.size() == directories_.size()) return {};
+  return make_error(ErrorCode::kCorrupt, "{} directories are below themselves",
+                    directories_.size() - complete.size());
 }
 
 void UsageTable::toggle_link(FileId file_id, FileId directory_id,
@@ -78,7 +132,8 @@ void UsageTable::remove_directory(FileId id) {
 }
 
 Status UsageTable::attach_directory(FileId id, FileId parent_id, std::string_view name) {
-  for (FileId ancestor_id = parent_id; ancestor_id != 0; ancestor_id = get_parent_id(ancestor_id)) {
+  for (FileId ancestor_id = is_loading_ ? 0 : parent_id; ancestor_id != 0;
+       ancestor_id = get_parent_id(ancestor_id)) {
     if (ancestor_id != id) continue;
     return make_error(ErrorCode::kCorrupt, "directory {} would be below itself", id);
   }
@@ -90,6 +145,8 @@ Status UsageTable::attach_directory(FileId id, FileId parent_id, std::string_vie
   }
   directory.parent_id = parent_id;
   directory.name = name;
+  if (is_loading_) return {};
+  update_heights(parent_id, std::nullopt, directory.get_height());
   add_to_ancestors(parent_id, directory.usage);
   toggle_link_digest(parent_id, directory.link_digest);
   return {};
@@ -97,6 +154,7 @@ Status UsageTable::attach_directory(FileId id, FileId parent_id, std::string_vie
 
 void UsageTable::detach_directory(FileId id) {
   Directory& directory = directories_.at(id);
+  update_heights(directory.parent_id, directory.get_height(), std::nullopt);
   add_to_ancestors(directory.parent_id, -directory.usage);
   toggle_link_digest(directory.parent_id, directory.link_digest);
   directory.previous_parent_id = std::exchange(directory.parent_id, 0);

@@ -56,6 +56,9 @@ struct Charge {
 
 class UsageTable {
  public:
+  // Of a directory below the root. A change of a file visits all directories above it.
+  static constexpr uint32_t kMaxDepth = 4096;
+
   void add_charge(const Charge& charge);
   void remove_charge(Charge charge);
 
@@ -65,6 +68,10 @@ class UsageTable {
   // Moves the usage below the directory with it. Fails with kCorrupt if that would form a cycle.
   Status attach_directory(FileId id, FileId parent_id, std::string_view name);
   void detach_directory(FileId id);
+  // Between these calls, directories may only be added and attached, and the sums of trees are
+  // invalid. Each change then takes constant time. The second call fails with kCorrupt on a cycle.
+  void start_loading() { is_loading_ = true; }
+  Status finish_loading();
   // Call it after the first name of a file in a directory is added, or its last one is removed.
   // `neighbor_ids` are the next lower and higher directories with a name of that file, or 0.
   void toggle_link(FileId file_id, FileId directory_id, std::pair<FileId, FileId> neighbor_ids);
@@ -87,6 +94,9 @@ class UsageTable {
   // True if a file has names both below the directory and elsewhere.
   [[nodiscard]] bool has_external_links(FileId directory_id) const;
 
+  // Fails with kNameTooLong if a new directory in `parent_id`, or else the move of the tree
+  // `moved_id` there, would lower a directory below kMaxDepth.
+  [[nodiscard]] Status check_depth(FileId parent_id, FileId moved_id = 0) const;
   // 0 for the root and for a detached directory.
   [[nodiscard]] FileId get_parent_id(FileId directory_id) const;
   // From the root, which is "/". Returns nothing for a directory that is not below the root.
@@ -105,10 +115,20 @@ class UsageTable {
     // neighbors has a hash, which is XORed into both and their ancestors. So it cancels out in
     // exactly the directories that are above both.
     uint64_t link_digest = 0;
+    absl::btree_map<uint32_t, uint32_t> subdirectory_counts;  // By their height.
+
+    // The number of levels of directories below it.
+    [[nodiscard]] uint32_t get_height() const {
+      return subdirectory_counts.empty() ? 0 : subdirectory_counts.rbegin()->first + 1;
+    }
   };
 
   void add_to_ancestors(FileId directory_id, const Usage& usage);
   void toggle_link_digest(FileId directory_id, uint64_t digest);
+  // Records that the height of a subdirectory has changed; nullopt stands for an absent one.
+  void update_heights(FileId directory_id, std::optional<uint32_t> old_height,
+                      std::optional<uint32_t> new_height);
+  [[nodiscard]] uint32_t get_depth(FileId directory_id) const;
   [[nodiscard]] bool has_directory_quotas() const;
 
   Usage total_;
@@ -116,6 +136,7 @@ class UsageTable {
   absl::flat_hash_map<FileId, Directory> directories_;
   absl::btree_map<QuotaKey, QuotaLimits> limits_;
   uint64_t scope_version_ = 0;
+  bool is_loading_ = false;
 };
 
 uint64_t get_charged_bytes(const File& file);

@@ -11,6 +11,7 @@ namespace leasefs::metadata {
 namespace {
 
 constexpr uint32_t kSharedAccess = S_IRGRP | S_IXGRP | S_IROTH | S_IXOTH;
+constexpr size_t kMaxComparedDirectoryCount = 256;
 
 stored::TrashAncestor encode_ancestor(const stored::Attributes& attributes) {
   stored::TrashAncestor ancestor;
@@ -32,8 +33,11 @@ bool has_mixed_quotas(const State& state, FileId file_id, FileId directory_id) {
   if (previous != nullptr && previous->has_mixed_quotas()) return true;
   if (state.usage.get_limits().empty()) return false;
   const FileId quota_id = state.usage.find_quota_directory(directory_id);
+  size_t count = 0;
+  // With more directories, mixed quotas are assumed; they only permit the return of this name.
   return std::ranges::any_of(state.inodes.at(file_id).name_counts, [&](const auto& link) {
-    return state.usage.find_quota_directory(link.first) != quota_id;
+    return ++count > kMaxComparedDirectoryCount ||
+           state.usage.find_quota_directory(link.first) != quota_id;
   });
 }
 

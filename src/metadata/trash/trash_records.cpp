@@ -1,5 +1,6 @@
 #include "metadata/trash/trash_records.h"
 
+#include "metadata/namespace/metadata_space.h"
 #include "metadata/trash/trash_ancestors.h"
 
 namespace leasefs::metadata {
@@ -12,14 +13,15 @@ FileId find_retention_directory(const State& state, FileId directory_id) {
   return directory_id;
 }
 
-void add_trash_entry(stored::Record& record, const Term& term, const pb::Credentials& credentials,
-                     const ResolvedPath& path) {
+Status add_trash_entry(stored::Record& record, const Term& term, const pb::Credentials& credentials,
+                       const ResolvedPath& path) {
   const State& state = term.state;
   const FileId directory_id = path.directory->get_id();
   const FileId retention_id = find_retention_directory(
       state, path.inode->is_directory() ? path.inode->get_id() : directory_id);
   const int64_t retention_ns = retention_id != 0 ? state.trash.retention_times.at(retention_id) : 0;
-  if (retention_ns == 0) return;
+  if (retention_ns == 0) return {};
+  RETURN_IF_ERROR(check_metadata_space(term, Growth::kTrashEntry));
   std::string full_path = append_name(state.usage.get_path(directory_id).value_or("/"), path.name);
   if (full_path.size() > kMaxPathLength) {
     constexpr std::string_view kEllipsis = "/...";
@@ -35,6 +37,7 @@ void add_trash_entry(stored::Record& record, const Term& term, const pb::Credent
   entry.set_expiry_time_ns(entry.delete_time_ns() + retention_ns);
   entry.set_expiry_cluster_time(term.get_time() + retention_ns);
   record_ancestors(state, *path.directory, entry);
+  return {};
 }
 
 bool is_only_in_trash(const State& state, const Inode& inode) {

@@ -10,8 +10,9 @@ namespace leasefs::metadata {
 FileId find_retention_directory(const State& state, FileId directory_id);
 
 // Adds a trash entry for the name `path`, which `record` removes, if it is in or has a trash.
-void add_trash_entry(stored::Record& record, const Term& term, const pb::Credentials& credentials,
-                     const ResolvedPath& path);
+// Fails with kNoSpace if the metadata has no room for it.
+Status add_trash_entry(stored::Record& record, const Term& term, const pb::Credentials& credentials,
+                       const ResolvedPath& path);
 
 // True if only the trash keeps `inode`, which to clients then no longer exists.
 bool is_only_in_trash(const State& state, const Inode& inode);

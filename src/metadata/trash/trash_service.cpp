@@ -252,6 +252,7 @@ Status TrashService::restore_entry(const pb::Credentials& credentials,
   if (!is_within(scope_path, state.usage.get_path(target.directory->get_id()).value_or(""))) {
     return make_error(ErrorCode::kCrossDevice, "the target is not below {}", scope_path);
   }
+  if (inode.is_directory()) RETURN_IF_ERROR(state.usage.check_depth(target.directory->get_id()));
   RETURN_IF_ERROR(check_restored_privacy(state, credentials, *entry, *target.directory,
                                          item.chosen_prefix_length()));
   RETURN_IF_ERROR(may_mix_quotas(*entry, *target.directory, item.target_path())

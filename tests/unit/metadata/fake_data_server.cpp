@@ -15,6 +15,7 @@ FakeDataServer::FakeDataServer(simulation::SimulatedNetwork& network, simulation
   heartbeat.set_free_bytes(90 * kGiB);
   dispatcher_.add_handler(rpc::Role::kServer, this, &FakeDataServer::apply_fences);
   dispatcher_.add_handler(rpc::Role::kServer, this, &FakeDataServer::update_replicas);
+  dispatcher_.add_handler(rpc::Role::kServer, this, &FakeDataServer::list_unversioned_replicas);
   dispatcher_.add_handler(rpc::Role::kServer, this, &FakeDataServer::exchange_key_policies);
 }
 
@@ -105,6 +106,18 @@ Task<Result<rpc::Response<pb::UpdateReplicas>>> FakeDataServer::update_replicas(
   if (!keeps_files) files.clear();
   has_listing_ |= call.request.is_listing_complete();
   co_return pb::UpdateReplicas::Reply();
+}
+
+Task<Result<rpc::Response<pb::ListUnversionedReplicas>>> FakeDataServer::list_unversioned_replicas(
+    rpc::Call<pb::ListUnversionedReplicas> call) {
+  pb::ListUnversionedReplicas::Reply reply;
+  for (const FileId file_id : call.request.file_ids()) {
+    for (uint32_t stripe = 0; stripe < batch_stripe_count; ++stripe) {
+      reply.add_file_ids(file_id);
+      reply.add_stripes(stripe);
+    }
+  }
+  co_return reply;
 }
 
 void FakeDataServer::update_file(const pb::FileUpdate& file) {

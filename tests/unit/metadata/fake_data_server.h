@@ -42,6 +42,7 @@ class FakeDataServer {
   bool keeps_files = true;  // False leaves `files` empty, to save memory.
   // Heartbeats remove them, and report stripe 0 of each at epoch 1, at the rate of a real server.
   std::deque<FileId> unlisted_file_ids;
+  uint32_t batch_stripe_count = 0;  // So many first stripes of each file have uncommitted batches.
 
   // What the metadata server has sent.
   std::map<FileId, std::map<uint32_t, Replica>> files;
@@ -60,6 +61,8 @@ class FakeDataServer {
       rpc::Call<pb::ExchangeKeyPolicies> call);
   Task<Result<rpc::Response<pb::UpdateReplicas>>> update_replicas(
       rpc::Call<pb::UpdateReplicas> call);
+  Task<Result<rpc::Response<pb::ListUnversionedReplicas>>> list_unversioned_replicas(
+      rpc::Call<pb::ListUnversionedReplicas> call);
   void update_file(const pb::FileUpdate& file);
 
   simulation::SimulatedNetwork& network_;

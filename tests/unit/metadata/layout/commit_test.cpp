@@ -79,6 +79,7 @@ TEST_F(CommitTest, RetryGetsFirstOutcomeAfterCloseFailoverAndExpiry) {
 }
 
 TEST_F(CommitTest, ExpiryAbortsTransactionAndRefusesLateCommit) {
+  data_servers_[0].batch_stripe_count = kMaxStripeCount;
   expire_client();
   EXPECT_EQ(get_error_code(commit(1, 100)), ErrorCode::kExpired);
   EXPECT_EQ(stat_file().size(), 0);
@@ -89,6 +90,7 @@ TEST_F(CommitTest, ExpiryAbortsTransactionAndRefusesLateCommit) {
 }
 
 TEST_F(CommitTest, AbortsOfManyLayoutsShareRecordsThatSpareSurvivors) {
+  data_servers_[0].batch_stripe_count = kMaxStripeCount;
   std::vector<LayoutId> layout_ids = {layout_.layout_id()};
   for (int index = 1; index < 100; ++index) {
     layout_ids.push_back((index == 60 ? *operator_ : client_).open_file("/file").layout_id());
@@ -103,6 +105,25 @@ TEST_F(CommitTest, AbortsOfManyLayoutsShareRecordsThatSpareSurvivors) {
               ElementsAre(layout_ids[0], layout_ids[61]));
   EXPECT_THAT(replica.update.records().second_operands(),
               ElementsAre(layout_ids[59], layout_ids[99]));
+}
+
+TEST_F(CommitTest, AbortReachesOnlyStripesThatMayHaveBatches) {
+  const auto list_versions = [&] {
+    pb::DescribeLayout::Request request;
+    *request.mutable_location() = make_location("/file");
+    return get_value(operator_->call<pb::DescribeLayout>(request)).view().stripe_versions();
+  };
+  get_value(client_.call<pb::Disconnect>());
+  fail_over();  // The data servers have yet to register when the aborts are due.
+  simulator_.run_for(2s);
+  EXPECT_THAT(list_versions(), testing::IsEmpty());
+
+  ScriptedClient& writer = add_client();
+  writer.open_file("/file");
+  data_servers_[0].batch_stripe_count = 1;
+  get_value(writer.call<pb::Disconnect>());
+  simulator_.run_for(1s);
+  EXPECT_THAT(list_versions(), ElementsAre(1));
 }
 
 TEST_F(CommitTest, DeletionWithPendingAbortReachesEveryServer) {

@@ -31,6 +31,60 @@ TEST(LockTableTest, MatchesOneLockTypePerOwnerAndByte) {
   }));
 }
 
+TEST(LockTableTest, FindsTheSameConflictsAsAScan) {
+  EXPECT_TRUE(rc::check([] {
+    const auto generate_position = [] {
+      return *rc::gen::inRange<uint64_t>(0, 40) +
+             *rc::gen::element<uint64_t>(0, 0, 0, kGiB - 20, kWholeFile.end - 39);
+    };
+    LockTable table;
+    for (int step = 0; step < 60; ++step) {
+      const auto [offset, end] = std::minmax({generate_position(), generate_position()});
+      if (offset == end) continue;
+      const Lock lock{.client_id = *rc::gen::element<ClientId>(1, 2),
+                      .owner = *rc::gen::inRange<uint64_t>(0, 3),
+                      .is_flock = *rc::gen::element(false, false, true),
+                      .type = *rc::gen::element(pb::LOCK_TYPE_UNLOCKED, pb::LOCK_TYPE_SHARED,
+                                                pb::LOCK_TYPE_EXCLUSIVE),
+                      .range = {offset, end}};
+      std::multiset<const Lock*> expected;
+      for (const Lock& held : table.get_locks()) {
+        if (held.range.overlaps(lock.range) && held.is_flock == lock.is_flock &&
+            !held.has_same_owner(lock) && lock.type != pb::LOCK_TYPE_UNLOCKED &&
+            (held.type == pb::LOCK_TYPE_EXCLUSIVE || lock.type == pb::LOCK_TYPE_EXCLUSIVE)) {
+          expected.insert(&held);
+        }
+      }
+      std::multiset<const Lock*> actual;
+      table.visit_conflicts(lock, [&](const Lock& held) {
+        actual.insert(&held);
+        return true;
+      });
+      RC_ASSERT(actual == expected);
+      table.set_lock(lock);
+    }
+  }));
+}
+
+// In quadratic time, it would take many minutes.
+TEST(LockTableTest, HoldsASharedFlockOfEveryRank) {
+  constexpr uint64_t kRankCount = 512'000;
+  LockTable table;
+  Lock lock{.is_flock = true, .type = pb::LOCK_TYPE_SHARED, .range = kWholeFile};
+  for (lock.owner = 0; lock.owner < kRankCount; ++lock.owner) {
+    lock.client_id = lock.owner / 128;
+    ASSERT_EQ(table.find_conflict(lock), nullptr);
+    ASSERT_FALSE(table.set_lock(lock));
+    ASSERT_EQ(table.count_client_locks(lock.client_id), lock.owner % 128 + 1);
+  }
+  lock.type = pb::LOCK_TYPE_EXCLUSIVE;
+  for (ClientId client_id = 0; client_id < kRankCount / 128; ++client_id) {
+    ASSERT_NE(table.find_conflict(lock), nullptr);
+    table.remove_client_locks(client_id);
+  }
+  EXPECT_TRUE(table.get_locks().empty());
+}
+
 class LockTest : public ClusterFixture {
  protected:
   pb::SetLock::Request make_request(pb::LockType type, uint64_t owner, bool wait = false) const {
@@ -100,6 +154,22 @@ TEST_F(LockTest, ConflictWithClosingLockWaitsForItsRelease) {
   get_value(holder_.call<pb::SetLock>(make_request(pb::LOCK_TYPE_UNLOCKED, 1)));
   EXPECT_FALSE(get_value(waiter_.finish_call(std::move(test))).has_conflict());
   EXPECT_TRUE(waiter_.finish_call(std::move(attempt)));
+}
+
+TEST_F(LockTest, WaitersBeyondTheRequestLimitBlockNoOtherRequest) {
+  constexpr uint64_t kWaiterCount = 50;
+  simulator_.set_size_limit("running_requests", 16);
+  get_value(holder_.call<pb::SetLock>(make_request(pb::LOCK_TYPE_EXCLUSIVE, 1)));
+  std::vector<Pending<pb::SetLock>> attempts;
+  for (uint64_t owner = 0; owner < kWaiterCount; ++owner) {
+    attempts.push_back(
+        waiter_.start_call<pb::SetLock>(make_request(pb::LOCK_TYPE_SHARED, owner, true)));
+    simulator_.run_for(2ms);
+  }
+  EXPECT_TRUE(holder_.stat_path("/file"));
+  EXPECT_TRUE(holder_.call<pb::SetLock>(make_request(pb::LOCK_TYPE_UNLOCKED, 1)));
+  for (Pending<pb::SetLock>& attempt : attempts)
+    EXPECT_TRUE(waiter_.finish_call(std::move(attempt)));
 }
 
 TEST_F(LockTest, NeedsOpenHandle) {

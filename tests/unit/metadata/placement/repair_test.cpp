@@ -143,6 +143,7 @@ TEST_F(RepairTest, ServerWithEmptyDiskIsNotReliedOnUntilItHasCopied) {
 }
 
 TEST_F(RepairTest, KeepsRecordsOfStripeWithTooFewReplicas) {
+  victim_.batch_stripe_count = 1;
   for (size_t index = 1; index < data_servers_.size(); ++index) data_servers_[index].kill_process();
   simulator_.run_for(1s);
   const FileId file_id = client_.open_file("/file").file_id();
