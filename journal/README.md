@@ -42,6 +42,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | --- | --- | --- |
 | [metadata-journal](metadata-journal.md) | Election by appending to the log; standbys take the snapshots | An outage of 1.05 s, where etcd's leases need 2 s |
 | [metadata-state-machine](metadata-state-machine.md) | Records hold effects, and a snapshot is a list of records | One decoder; policy is no part of the format |
+| [limits-and-admission](limits-and-admission.md) | One admission check with a share for each kind; a reserve in etcd; abort records only for stripes with a log | A full cluster stays in service |
 | [leader-lease-under-load](leader-lease-under-load.md) | A slow read extends the leader's time; heartbeats have their own queue | No takeover when an etcd member hangs, from 3 to 4 in nine |
 | [metadata-on-disk](metadata-on-disk.md) | A version with RocksDB, which is not in the product | 50 million files; slower requests |
 | [metadata-scale](metadata-scale.md) | An index of exclusive ranges | 16,000 exclusive grants in 1.6 s, from 60 |
@@ -217,6 +218,12 @@ Open:
 
 Fixed; an entry names any part that remains:
 
+- [Killing a job created a replica on every stripe of its files](bugs/aborts-create-replicas.md)
+- [Writing many files at once deadlocked a data server](bugs/open-logs-deadlock.md)
+- [Slow readers of older checkpoints made writes fail](bugs/readers-hold-index-memory.md)
+- [`chmod -R` on a full cluster stopped all reads](bugs/records-on-full-disk-block-reads.md)
+- [Trash entries, moved stripes and locks filled etcd, and no metadata server started](bugs/unadmitted-metadata-growth.md)
+- [Directory pages, deep trees and many locks stopped the metadata server's thread](bugs/unbounded-metadata-steps.md)
 - [An abandoned copy blocked writes for a minute](bugs/abandoned-copy-session.md)
 - [An append after a timed-out `ftruncate` left a gap of zeros](bugs/append-after-late-truncate.md)
 - [`RWF_APPEND` overwrote a record or left a gap](bugs/append-at-cached-size.md)
