@@ -503,6 +503,7 @@ Fixed; an entry names any part that remains:
 - [A restart undid the repair of a short segment](bugs/short-segment.md)
 - [Short shortages of space added up to the timeout](bugs/short-space-shortages-add-up.md)
 - [A rate-limited drain held up repairs](bugs/slow-drain-delays-repair.md)
+- [One slow host name lookup turned a failover into an outage](bugs/slow-name-lookup.md)
 - [A file stayed on a server whose link was nearly dead](bugs/slow-server-link.md)
 - [Clients behind one slow uplink saved nothing](bugs/slow-uplink-livelock.md)
 - [A disk that is too small for a replica counts as its reserve](bugs/small-disk-counts-as-reserve.md)

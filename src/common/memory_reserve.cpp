@@ -132,7 +132,7 @@ void set_reserve_scope(void* scope) {
   if (reserve_scope_key) pthread_setspecific(*reserve_scope_key, scope);
 }
 
-// Threads without a scope are the application's, or asio's resolver.
+// Threads without a scope are the application's.
 void handle_failed_new() {
   if (get_reserve_scope() != nullptr
           ? release_reserved_memory()

@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <asio/post.hpp>
 #include <asio/read.hpp>
 #include <asio/write.hpp>
 
-#include "rpc/address.h"
 #include "rpc/tcp_socket.h"
 
 namespace leasefs::rpc {
@@ -14,6 +14,8 @@ namespace {
 using asio::ip::tcp;
 
 constexpr Duration kHandshakeTimeout = 10s;
+// After this time, a connection uses the previous result of its lookup.
+constexpr Duration kLookupTimeout = 100ms;
 constexpr size_t kTlsHandshakeReadSize = 2 * kKiB;
 
 template <typename Message>
@@ -26,6 +28,7 @@ asio::mutable_buffer get_message_bytes(Message& message) {
 TcpHandshake::TcpHandshake(tcp::socket socket, TlsContext* tls_context, EndCallback on_end)
     : socket_(std::move(socket)),
       timer_(socket_.get_executor()),
+      lookup_timer_(socket_.get_executor()),
       on_end_(std::move(on_end)),
       tls_context_(tls_context) {}
 
@@ -43,42 +46,47 @@ auto TcpHandshake::continue_with(Next next) {
   };
 }
 
-void TcpHandshake::start_as_client(const Key& key, const std::string& address) {
+void TcpHandshake::start_as_client(const Key& key, HostResolver& resolver,
+                                   const std::string& address) {
   key_ = &key;
   start_timer("connecting");
-  const auto parts = split_address(address);
-  if (!parts) return report_failure({ErrorCode::kDisconnected, parts.error().message});
-  auto resolver = std::make_shared<tcp::resolver>(socket_.get_executor());
-  constexpr auto kFlags = tcp::resolver::numeric_service;
-  auto on_resolved = continue_with([this, resolver](const tcp::resolver::results_type& endpoints) {
-    connect_to_endpoint(endpoints.begin());
-  });
-  try {
-    resolver->async_resolve(parts->first, parts->second, kFlags, on_resolved);
-  } catch (const std::system_error&) {
-    // Asio cannot start its resolver thread at a limit on threads or memory. Buffered writes need
-    // the connection, so the I/O thread resolves the address synchronously.
-    std::error_code error;
-    auto endpoints = resolver->resolve(parts->first, parts->second, kFlags, error);
-    on_resolved(error, std::move(endpoints));
-  }
+  HostResolver::Endpoints previous_endpoints = resolver.resolve_address(
+      address,
+      [weak_self = weak_from_this(), executor = socket_.get_executor()](const auto& endpoints) {
+        asio::post(executor, [weak_self, endpoints] {
+          if (const auto self = weak_self.lock()) self->use_endpoints(endpoints);
+        });
+      });
+  if (previous_endpoints.empty()) return;
+  lookup_timer_.expires_after(kLookupTimeout);
+  lookup_timer_.async_wait([self = shared_from_this(), endpoints = std::move(previous_endpoints)](
+                               std::error_code /*error*/) { self->use_endpoints(endpoints); });
+}
+
+void TcpHandshake::use_endpoints(const Result<HostResolver::Endpoints>& endpoints) {
+  if (!on_end_ || !endpoints_.empty()) return;
+  if (!endpoints) return report_failure({ErrorCode::kDisconnected, endpoints.error().message});
+  endpoints_ = *endpoints;
+  lookup_timer_.cancel();
+  connect_to_endpoint(0);
 }
 
 // asio::async_connect() would open the socket itself, too late for configure_socket().
-void TcpHandshake::connect_to_endpoint(const tcp::resolver::results_type::iterator& endpoint) {
+void TcpHandshake::connect_to_endpoint(size_t index) {
   std::error_code open_error;  // async_connect() then opens the socket again, and reports it.
   std::ignore = socket_.close(open_error);
-  if (!socket_.open(endpoint->endpoint().protocol(), open_error)) {
+  if (!socket_.open(endpoints_[index].protocol(), open_error)) {
     configure_socket(socket_);
     replace_rate_based_congestion_control(socket_.native_handle());
   }
-  socket_.async_connect(
-      *endpoint, [self = shared_from_this(), next = std::next(endpoint)](std::error_code error) {
-        if (!self->on_end_) return;
-        if (!error) return self->send_hello();
-        if (next != decltype(next)()) return self->connect_to_endpoint(next);
-        self->report_failure({ErrorCode::kDisconnected, error.message()});
-      });
+  socket_.async_connect(endpoints_[index],
+                        [self = shared_from_this(), index](std::error_code error) {
+                          if (!self->on_end_) return;
+                          if (!error) return self->send_hello();
+                          if (index + 1 < self->endpoints_.size())
+                            return self->connect_to_endpoint(index + 1);
+                          self->report_failure({ErrorCode::kDisconnected, error.message()});
+                        });
 }
 
 void TcpHandshake::send_hello() {
@@ -206,6 +214,7 @@ void TcpHandshake::report_failure(Error error) {
 void TcpHandshake::cancel() {
   on_end_ = nullptr;
   timer_.cancel();
+  lookup_timer_.cancel();
   shut_down_socket(socket_);
 }
 

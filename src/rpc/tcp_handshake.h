@@ -5,6 +5,7 @@
 #include <asio/steady_timer.hpp>
 
 #include "rpc/handshake.h"
+#include "rpc/host_resolver.h"
 #include "rpc/tls_session.h"
 
 namespace leasefs::rpc {
@@ -25,7 +26,7 @@ class TcpHandshake : public std::enable_shared_from_this<TcpHandshake> {
   TcpHandshake(asio::ip::tcp::socket socket, TlsContext* tls_context, EndCallback on_end);
 
   // `tls_context`, `key` and `authenticator` must stay valid as long as `on_end` exists.
-  void start_as_client(const Key& key, const std::string& address);
+  void start_as_client(const Key& key, HostResolver& resolver, const std::string& address);
   void start_as_server(const Authenticator& authenticator);
   void cancel();
 
@@ -34,7 +35,8 @@ class TcpHandshake : public std::enable_shared_from_this<TcpHandshake> {
   template <typename Next>
   auto continue_with(Next next);
 
-  void connect_to_endpoint(const asio::ip::tcp::resolver::results_type::iterator& endpoint);
+  void use_endpoints(const Result<HostResolver::Endpoints>& endpoints);
+  void connect_to_endpoint(size_t index);
   void send_hello();
   void send_proof();
   void send_challenge();
@@ -51,6 +53,8 @@ class TcpHandshake : public std::enable_shared_from_this<TcpHandshake> {
 
   asio::ip::tcp::socket socket_;
   asio::steady_timer timer_;
+  asio::steady_timer lookup_timer_;
+  HostResolver::Endpoints endpoints_;
   EndCallback on_end_;  // Empty once the handshake has ended.
   const Key* key_ = nullptr;
   const Authenticator* authenticator_ = nullptr;

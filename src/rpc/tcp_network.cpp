@@ -166,7 +166,10 @@ class TcpNetwork final : public Network {
  public:
   explicit TcpNetwork(TcpEnvironment environment)
       : environment_(std::make_shared<TcpEnvironment>(std::move(environment))) {}
-  ~TcpNetwork() override { environment_->receive_budget->cancel_requests(); }
+  ~TcpNetwork() override {
+    environment_->receive_budget->cancel_requests();
+    environment_->resolver->cancel_callbacks();
+  }
 
   std::unique_ptr<Connection> connect(const std::string& address) override {
     return connect_on_thread(environment_->runtime.select_io_context(), address,

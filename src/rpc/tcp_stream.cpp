@@ -64,7 +64,7 @@ void TcpStream::start_as_client(const std::string& address, bool has_arrival_tim
           self->start_transfer();
         });
     handshake_ = handshake;
-    handshake->start_as_client(environment_->key, peer_.address);
+    handshake->start_as_client(environment_->key, *environment_->resolver, peer_.address);
   });
 }
 

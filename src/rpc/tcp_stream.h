@@ -24,6 +24,7 @@ struct TcpEnvironment {
   std::shared_ptr<ReceiveBudget> receive_budget;
   std::unique_ptr<TlsContext> tls_context;  // Null without TLS.
   std::shared_ptr<WallClockMonitor> wall_clock = std::make_shared<WallClockMonitor>();
+  std::shared_ptr<HostResolver> resolver = std::make_shared<HostResolver>();
   // If set, serves the connections with priority. Other I/O threads block on a full queue.
   asio::io_context* priority_context = nullptr;
   bool has_accepted_arrival_times = false;
