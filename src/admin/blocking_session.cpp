@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include "protocol/listing.h"
+
 namespace leasefs::admin {
 
 pb::Attributes BlockingFile::get_attributes() const {
@@ -55,6 +57,7 @@ Result<std::vector<pb::DirectoryEntry>> BlockingSession::list_directory(const Cl
   std::vector<pb::DirectoryEntry> entries;
   while (true) {
     ASSIGN_OR_RETURN(const auto page, call(path.text, request));
+    RETURN_IF_ERROR(add_error_subject(path.text, check_entry_attributes(page)));
     entries.insert(entries.end(), page.entries().begin(), page.entries().end());
     if (!page.has_more() || page.entries().empty()) return entries;
     request.set_start_after(entries.back().name());
@@ -72,10 +75,12 @@ Status BlockingSession::make_directory(const ClusterPath& path, uint32_t mode, u
   return {};
 }
 
-Status BlockingSession::remove_entry(const ClusterPath& path, bool is_directory) {
+Status BlockingSession::remove_entry(const ClusterPath& path, bool is_directory,
+                                     FileId expected_file_id) {
   pb::Remove::Request request;
   *request.mutable_location() = path.location;
   request.set_is_directory(is_directory);
+  request.set_expected_file_id(expected_file_id);
   RETURN_IF_ERROR(call(path.text, request));
   return {};
 }

@@ -75,7 +75,8 @@ class BlockingSession {
   Result<std::vector<pb::DirectoryEntry>> list_directory(const ClusterPath& path);
   Status make_directory(const ClusterPath& path, uint32_t mode, uint32_t umask = 0,
                         const pb::StripingOptions& striping = {});
-  Status remove_entry(const ClusterPath& path, bool is_directory);
+  // Unless `expected_file_id` is 0, fails with kWouldBlock if `path` names another inode.
+  Status remove_entry(const ClusterPath& path, bool is_directory, FileId expected_file_id = 0);
   Status rename_entry(const ClusterPath& source, const ClusterPath& target,
                       bool no_replace = false);
   // Sets the location of `request` to `path`.

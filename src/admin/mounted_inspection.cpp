@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "protocol/listing.h"
 #include "protocol/system_attributes.h"
 
 namespace leasefs::admin {
@@ -35,6 +36,7 @@ Result<std::vector<pb::DirectoryEntry>> list_mounted_directory(const std::string
                      read_entry_message<pb::ReadDirectory::Reply>(
                          path, fmt::format("{}{}.{}", kDirectoryPageAttributePrefix,
                                            entries.end() - later, name)));
+    RETURN_IF_ERROR(add_error_subject(path, check_entry_attributes(page)));
     entries.insert(entries.end(), page.entries().begin(), page.entries().end());
     if (!page.has_more()) return entries;
   }

@@ -1,9 +1,11 @@
 #include "admin/remote_destination.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <filesystem>
 
+#include "protocol/symlink_protection.h"
 #include "system/files.h"
 
 namespace leasefs::admin {
@@ -21,6 +23,10 @@ ClusterPath replace_last_component(ClusterPath path, const std::string& name) {
 ClusterPath keep_final_symlink(ClusterPath path) {
   path.location.set_follow_symlink(false);
   return path;
+}
+
+Result<pb::Attributes> get_parent_attributes(BlockingSession& session, const ClusterPath& path) {
+  return session.get_attributes({"create " + path.text, replace_last_component(path, "").location});
 }
 
 }  // namespace
@@ -64,6 +70,9 @@ Result<FileDestination> resolve_file_destination(BlockingSession& session, Clust
                         link_text, target);
     }
     if (count == system::kMaxSymlinkCount) return make_system_error(ELOOP, link_text);
+    ASSIGN_OR_RETURN(const auto directory, get_parent_attributes(session, path));
+    RETURN_IF_ERROR(
+        add_error_subject(link_text, check_symlink_owner(geteuid(), directory, *attributes)));
     path = replace_last_component(std::move(path), target);
     ASSIGN_OR_RETURN(attributes, find_attributes(session, path));
     if (!attributes) {
@@ -75,9 +84,7 @@ Result<FileDestination> resolve_file_destination(BlockingSession& session, Clust
     return make_error(ErrorCode::kInvalidArgument, "{} is not a regular file", path.text);
   }
   if (path.location.path().ends_with('/')) return make_system_error(ENOTDIR, path.text);
-  ASSIGN_OR_RETURN(
-      const auto directory,
-      session.get_attributes({"create " + path.text, replace_last_component(path, "").location}));
+  ASSIGN_OR_RETURN(const auto directory, get_parent_attributes(session, path));
   path.location = make_entry_path("", directory, get_last_component(path.location.path())).location;
   return FileDestination{std::move(path), attributes.has_value()};
 }

@@ -179,11 +179,13 @@ Status receive_chunks(BlockingFile& file, uint64_t size, bool skips_holes,
   return make_system_error(errno, "resize " + path);
 }
 
-Status inherit_permissions(BlockingSession& session, const ClusterPath& temporary_path,
+// Others may rename their files to the temporary name, so `created` is addressed by its id.
+Status inherit_permissions(BlockingSession& session, const pb::Attributes& created,
                            const ClusterPath& destination) {
   ASSIGN_OR_RETURN(const auto replaced, find_attributes(session, destination));
   if (!replaced || !S_ISREG(replaced->mode())) return {};
-  const ClusterPath path{"keep the permissions of " + destination.text, temporary_path.location};
+  const ClusterPath path{"keep the permissions of " + destination.text,
+                         make_entry_path("", created, "").location};
   const auto set_owner = [&](std::optional<uid_t> user_id, gid_t group_id) {
     pb::SetAttributes::Request request;
     if (user_id) request.set_user_id(*user_id);
@@ -232,8 +234,9 @@ Result<TransferResult> upload_file(BlockingSession& session, const std::string& 
   const ClusterPath temporary_path = make_sibling_path(destination, make_temporary_name());
   ASSIGN_OR_RETURN(const auto file, add_error_subject("create " + remote_path.text,
                                                       session.open_file(temporary_path, request)));
+  const pb::Attributes created = file->get_attributes();
   absl::Cleanup remove_temporary_file = [&] {
-    std::ignore = session.remove_entry(temporary_path, /*is_directory=*/false);
+    std::ignore = session.remove_entry(temporary_path, /*is_directory=*/false, created.file_id());
   };
   const bool skips_holes = is_regular && local_path != kStandardStream &&
                            attributes.st_blocks * S_BLKSIZE < attributes.st_size;
@@ -241,7 +244,12 @@ Result<TransferResult> upload_file(BlockingSession& session, const std::string& 
                    send_chunks(source.get_number(), local_path, striping.size_hint(), skips_holes,
                                *file, observe));
   RETURN_IF_ERROR(file->close());
-  RETURN_IF_ERROR(inherit_permissions(session, temporary_path, destination.path));
+  ASSIGN_OR_RETURN(const auto named, find_attributes(session, temporary_path));
+  if (!named || named->file_id() != created.file_id()) {
+    return make_error(ErrorCode::kNotFound, "another program has moved or replaced {}",
+                      temporary_path.text);
+  }
+  RETURN_IF_ERROR(inherit_permissions(session, created, destination.path));
   // The signal that cancels the transfer may also have ended the input.
   RETURN_IF_ERROR(observe(byte_count, striping.size_hint()));
   RETURN_IF_ERROR(session.rename_entry(temporary_path, destination.path));

@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 
 #include "api/handles.h"
+#include "protocol/listing.h"
 #include "protocol/system_attributes.h"
 
 using namespace leasefs;
@@ -159,6 +160,7 @@ int leasefs_list_directory(leasefs_client* client, const char* path,
   while (true) {
     const auto page = send_request(client, request);
     if (!page) return report_error(page.error());
+    RETURN_IF_NEGATIVE(report_outcome(check_entry_attributes(*page)));
     for (const pb::DirectoryEntry& entry : page->entries()) {
       const leasefs_attributes attributes = convert_attributes(entry.attributes());
       if (callback(user_data, entry.name().c_str(), &attributes) != 0) return 0;

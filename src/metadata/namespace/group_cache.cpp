@@ -19,6 +19,7 @@ Task<Status> GroupCache::assign_groups(pb::Credentials& credentials) {
   const LocalTime now = term_.runtime.get_time();
   Entry& entry = entries_.try_emplace(user_id, term_.runtime).first->second;
   if (!entry.lookup_deadline && (!entry.expiry || now >= *entry.expiry)) {
+    entry.group_ids = make_error(ErrorCode::kTimeout, "no reply");
     entry.lookup_deadline = now + kLookupTimeout;
     scope_.spawn(refresh_entry(user_id, entry));
   }
@@ -47,11 +48,11 @@ Task<> GroupCache::refresh_entry(uint32_t user_id, Entry& entry) {
                              });
   if (!*result) {
     spdlog::warn("cannot look up the groups of user {}: {}", user_id, result->error().message);
-  } else if ((*result)->empty() && !entry.group_ids) {
+  } else if (!std::exchange(entry.has_answer, true) && (*result)->empty()) {
     spdlog::warn("user {} is not in this machine's user database, and so is in no group", user_id);
   }
   entry.expiry = term_.runtime.get_time() + (*result ? kEntryLifetime : kLookupRetryDelay);
-  if (*result || !entry.group_ids) entry.group_ids = std::move(*result);
+  entry.group_ids = std::move(*result);
   entry.lookup_deadline.reset();
   entry.lookup_finished.notify_all();
 }

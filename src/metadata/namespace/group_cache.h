@@ -15,16 +15,17 @@ class GroupCache {
   explicit GroupCache(Term& term) : term_(term) {}
 
   // Replaces the groups in `credentials` with those from MetadataServerOptions::look_up_groups.
-  // The claimed primary group stays first if the user is a member. While the user database is
-  // unavailable, its last answer applies; without one, fails with kRetryLater.
+  // The claimed primary group stays first if the user is a member. Fails with kRetryLater while
+  // the user database has given no answer within kEntryLifetime.
   Task<Status> assign_groups(pb::Credentials& credentials);
 
  private:
   struct Entry {
     explicit Entry(Runtime& runtime) : lookup_finished(runtime) {}
 
-    Result<std::vector<uint32_t>> group_ids = make_error(ErrorCode::kTimeout, "no reply");
+    Result<std::vector<uint32_t>> group_ids;
     std::optional<LocalTime> expiry;
+    bool has_answer = false;                   // From any lookup so far.
     std::optional<LocalTime> lookup_deadline;  // Set while a lookup is running.
     Condition lookup_finished;
   };

@@ -38,8 +38,7 @@ void ListingService::encode_page(const Caller& caller, const Inode& directory,
                                  const std::string& start_after,
                                  pb::ReadDirectory::Reply& reply) const {
   // Without the search permission, a directory reveals only names, ids and types.
-  const bool shows_attributes =
-      !caller.is_confined() || check_access(caller.credentials, directory, X_OK);
+  const bool shows_attributes = check_access(caller.credentials, directory, X_OK).has_value();
   reply.set_parent_id(directory.parent_id);
   std::vector<NamedInode> entries =
       term_.state.entries.list_entries(directory.get_id(), start_after, kPageSize + 1);

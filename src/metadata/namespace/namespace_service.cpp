@@ -97,6 +97,7 @@ Result<pb::Link::Reply> NamespaceService::link_inode(const Caller& caller,
   if (inode->is_directory()) {
     return make_error(ErrorCode::kNotPermitted, "directory {} cannot have a hard link", file_id);
   }
+  RETURN_IF_ERROR(check_link_source(caller.credentials, *inode));
   if (inode->link_count == 0) {
     return make_error(ErrorCode::kNotFound, "inode {} has been unlinked", file_id);
   }

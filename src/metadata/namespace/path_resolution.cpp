@@ -2,6 +2,7 @@
 
 #include "metadata/namespace/permissions.h"
 #include "metadata/trash/trash_records.h"
+#include "protocol/symlink_protection.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -37,6 +38,10 @@ class PathResolver {
       if (visit_step_) visit_step_(result);
       const bool is_followed = follow_symlink || !path.empty();
       if (is_followed && result.inode != nullptr && result.inode->is_symlink()) {
+        if (path.empty()) {
+          RETURN_IF_ERROR(check_symlink_owner(credentials_.user_id(), result.directory->attributes,
+                                              result.inode->attributes));
+        }
         ASSIGN_OR_RETURN(result, follow_link(result));
       }
     }

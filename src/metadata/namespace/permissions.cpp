@@ -153,6 +153,17 @@ Status check_entry_removal(const pb::Credentials& credentials, const Inode& dire
                     credentials.user_id(), inode.get_id());
 }
 
+Status check_link_source(const pb::Credentials& credentials, const Inode& inode) {
+  const uint32_t mode = inode.attributes.mode();
+  if (is_owner_or_superuser(credentials, inode) ||
+      (inode.is_regular() && clear_set_id_bits(mode) == mode &&
+       check_access(credentials, inode, R_OK | W_OK))) {
+    return {};
+  }
+  return make_error(ErrorCode::kNotPermitted, "user {} may not link to inode {} of user {}",
+                    credentials.user_id(), inode.get_id(), inode.attributes.user_id());
+}
+
 stored::Attributes make_initial_attributes(const pb::Credentials& credentials,
                                            const Inode& directory, uint32_t mode, uint32_t umask) {
   stored::Attributes attributes;

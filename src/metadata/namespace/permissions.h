@@ -21,6 +21,8 @@ bool can_search_from_root(const State& state, const pb::Credentials& credentials
 // Checks that the entry of `inode` in `directory` may be removed or replaced.
 Status check_entry_removal(const pb::Credentials& credentials, const Inode& directory,
                            const Inode& inode);
+// The rule of Linux's fs.protected_hardlinks: a link would keep the inode from its owner's removal.
+Status check_link_source(const pb::Credentials& credentials, const Inode& inode);
 
 // Returns the attributes of a new inode in `directory`, without its id and times. A default ACL of
 // the directory replaces `umask`.

@@ -31,7 +31,7 @@ TEST_F(ConfinementTest, RemovalFromAGroupTakesEffect) {
   EXPECT_EQ(look_up_name(), ErrorCode::kAccessDenied);
 }
 
-TEST_F(ConfinementTest, FailingUserDatabaseDelaysOnlyUsersWithoutAnEarlierAnswer) {
+TEST_F(ConfinementTest, FailingUserDatabaseDelaysUsersWithoutARecentAnswer) {
   const auto group_ids = std::exchange(group_ids_, make_error(ErrorCode::kIo, "unreachable"));
   EXPECT_EQ(look_up_name(), ErrorCode::kRetryLater);
   EXPECT_TRUE(user_->call<pb::Renew>());
@@ -39,8 +39,26 @@ TEST_F(ConfinementTest, FailingUserDatabaseDelaysOnlyUsersWithoutAnEarlierAnswer
   simulator_.run_for(2s);
   EXPECT_EQ(look_up_name(), ErrorCode::kNotFound);
   group_ids_ = error;
-  simulator_.run_for(GroupCache::kEntryLifetime + 1s);
+  simulator_.run_for(GroupCache::kEntryLifetime - 5s);
   EXPECT_EQ(look_up_name(), ErrorCode::kNotFound);
+  simulator_.run_for(6s);
+  EXPECT_EQ(look_up_name(), ErrorCode::kRetryLater);
+}
+
+TEST_F(ConfinementTest, LinkNeedsTheRightToReadAndWriteAnotherUsersFile) {
+  ScriptedClient& owner = add_user(2000, {50});
+  for (const uint32_t mode : {0600, 0640, 0620, 04660, 0660}) {
+    const std::string path = fmt::format("/team/{:o}", mode);
+    ASSERT_TRUE(owner.make_node(path, S_IFREG | mode));
+    pb::Link::Request request;
+    request.mutable_source()->set_path(path);
+    request.mutable_target()->set_path(path + ".link");
+    EXPECT_EQ(get_error_code(user_->call<pb::Link>(request)),
+              mode == 0660 ? std::nullopt : std::optional(ErrorCode::kNotPermitted))
+        << path;
+    request.mutable_target()->set_path(path + ".own");
+    EXPECT_TRUE(owner.call<pb::Link>(request));
+  }
 }
 
 TEST_F(ConfinementTest, OldTicketCannotMarkARewrittenFile) {
