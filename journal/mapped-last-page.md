@@ -44,7 +44,7 @@ running local write covers the rest. So is the write-back of a page that the ker
 
 One inference remains, in `SizeReplies`. A thread that applies a size waits for the lock of a page that is being read, and then zeroes what the read has returned.
 The mount looks in `/proc` whether that thread still sleeps in its call. If it does, the page's write-back fails. A thread that is runnable a second after its
-reply counts as finished.
+reply counts as finished. That was [wrong](size-changes-under-the-pin.md), and has been replaced.
 
 Deleted: `LocalEnd`, the recorder of extensions, the query of the size before a write that skips a range, the sets of zeroed and erasable bytes, and the tracking of growths in
 `KernelSize`. The code did not shrink: the pin and its recall take more lines than the guesses did.

@@ -8,6 +8,7 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import functools
 import mmap
 import os
 import random
@@ -18,6 +19,7 @@ import pytest
 
 from applications.contention import repeat_in_children
 from applications.marks import needs_shared_mappings
+from applications.system_calls import open_descriptor
 from support.cluster import Cluster
 
 pytestmark = needs_shared_mappings
@@ -133,7 +135,7 @@ class Machine:
             "pwrite": lambda file: os.pwrite(file.descriptors[-1], data, offset),
             "fallocate": lambda file: os.posix_fallocate(file.descriptors[-1], 0, size),
             "msync": MappedFile.sync_mapping,
-            "fstat": lambda file: os.fstat(file.descriptors[0]).st_nlink,
+            "fstat": lambda file: os.fstat(file.descriptors[0]).st_uid,
             "chmod": lambda file: os.chmod(file.descriptors[0], 0o600),
             "lock": MappedFile.refresh_pages,
             "reopen": MappedFile.toggle_second_descriptor,
@@ -206,26 +208,59 @@ def test_concurrent_calls_match_a_local_file(directories: list[Path], seed: int)
             run_machines(machines, call_count=60)
 
 
+def stat_files(directories: list[Path], name: str) -> None:
+    for directory in directories[:MACHINE_COUNT]:
+        (directory / name).stat()
+
+
 @pytest.mark.parametrize("seed", range(2))
 def test_stores_beside_stat_calls_are_saved_or_reported(directories: list[Path], seed: int) -> None:
-    """A stat() that applies an outdated size can zero a page that another thread is reading."""
+    """A stat() that applies an outdated size can zero the first page that a machine reads."""
     saved_count = 0
-    # Most files report a loss, so it continues past 12 until one has been compared to its end.
-    for index in range(60):
-        if index >= 12 and saved_count > 0:
-            break
-        name = f"{seed}-{index}"
-
-        def stat_files() -> None:
-            for directory in directories[:MACHINE_COUNT]:
-                (directory / name).stat()
-
+    for name in (f"{seed}-{index}" for index in range(12)):
         (directories[0] / name).touch()
         try:
-            with repeat_in_children(stat_files), compare_files(directories, name) as machines:
+            with (repeat_in_children(functools.partial(stat_files, directories, name)),
+                  compare_files(directories, name) as machines):
                 run_machines(machines, call_count=20)
             saved_count += 1
         except OSError as error:
             if error.errno != errno.EIO or isinstance(error.__context__, AssertionError):
                 raise
-    assert saved_count > 0
+    assert saved_count >= 9
+
+
+def report_or_apply_size(path: Path, generator: random.Random) -> None:
+    """Makes one of the calls whose replies have a size, and which change no byte."""
+    def use_descriptor(flags: int, call: Callable[[int], object]) -> None:
+        with open_descriptor(path, flags) as descriptor:
+            call(descriptor)
+
+    def add_link() -> None:
+        link_path = path.with_suffix(f".{os.getpid()}")
+        os.link(path, link_path)
+        link_path.unlink()
+
+    generator.choice([
+        path.stat, path.touch, add_link, lambda: path.chmod(0o600),
+        lambda: os.access(path, os.R_OK), lambda: os.close(os.open(path, os.O_PATH)),
+        lambda: os.listdir(path.parent),
+        lambda: use_descriptor(os.O_RDONLY, lambda number: os.lseek(number, 0, os.SEEK_END)),
+        lambda: use_descriptor(os.O_RDWR, lambda number: os.pread(number, 1 << 20, 0)),
+        lambda: use_descriptor(os.O_WRONLY, lambda number: os.posix_fallocate(number, 0, 1)),
+    ])()
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_stores_beside_every_call_with_a_size_are_saved(directories: list[Path], seed: int) -> None:
+    for name in (f"{seed}-{index}" for index in range(6)):
+        for directory in directories[0], directories[-1]:
+            (directory / name).write_bytes(b"\0")
+        calls = [functools.partial(report_or_apply_size, directory / name,
+                                   random.Random(f"{name}/{index}"))
+                 for index, directory in enumerate(directories[:MACHINE_COUNT])]
+        with compare_files(directories, name) as machines:
+            for machine in machines:
+                machine.call_both(lambda file: file.load_bytes(0, 1))
+            with repeat_in_children(*calls):
+                run_machines(machines, call_count=20)

@@ -6,7 +6,8 @@
 // read pins the size and raises the kernel's size to it, and the page is written back and dropped
 // before the pin is released. Whatever the kernel discards was then stored past the end of the
 // file. If it may have discarded bytes without that protection, the write-back reports them as
-// lost. See journal/mapped-last-page.md.
+// lost. The kernel's size of a mapped file changes under the pin too, so that no page read returns
+// bytes that this change erases; see size_replies.h and journal/mapped-last-page.md.
 #pragma once
 
 #include <memory>
@@ -30,7 +31,10 @@ struct LastPage {
   PinnedSize pinned_size;
   std::optional<uint64_t> offset;  // Of the cached page that the pin protects.
   size_t read_count = 0;           // Of the running reads that depend on the pin.
+  size_t hold_count = 0;           // Of SizeHold objects.
+  bool is_recall_waiting = false;  // For those two counts, before it drops the page.
   LocalTime read_end_time;
+  std::weak_ptr<FuseHandle> reader;   // Of the last page read, if it allows stores.
   std::optional<Promise<bool>> drop;  // Completes when that page has left the cache.
 };
 
@@ -57,15 +61,33 @@ class LastPageRead {
   std::shared_ptr<const client::SizePin> pin_;  // Set while it counts in LastPage::read_count.
 };
 
+// Pins the size of a file that may have stores, and delays the recall of that pin for a limited
+// time. Create it before fetching a size that the kernel will apply.
+class SizeHold {
+ public:
+  SizeHold(const Request& request, FileId file_id, OpenInode& inode);
+  SizeHold(const SizeHold&) = delete;
+  SizeHold& operator=(const SizeHold&) = delete;
+  ~SizeHold();
+
+ private:
+  const Request& request_;
+  OpenInode& inode_;
+  bool is_counted_ = false;
+};
+
 // Returns the pin if it is in effect, and no other handle has extended the file past `size`.
 PinnedSize find_pinned_size(const Request& request, OpenInode& inode, uint64_t size = kMaxFileSize);
 // Returns true if `pinned_size`, a result of find_pinned_size(), had not been revoked at that call.
 bool confirm_pinned_size(const Request& request, const PinnedSize& pinned_size);
 // Call it before this machine grows the file from a size within a page.
 void pin_size_for_growth(const Request& request, FileId file_id, OpenInode& inode);
-// Call it before the reply that raises the kernel's size from `cached_size`, by a resize or with
-// the attributes of a SETATTR or LINK reply.
-void record_growth(const Request& request, OpenInode& inode, uint64_t cached_size);
+// Call it before a reply that sets the kernel's size, which lies in `old_sizes`, under the inode
+// lock: that of a SETATTR, a LINK or an fallocate().
+void record_size_change(const Request& request, FileId file_id, OpenInode& inode,
+                        ByteRange old_sizes, uint64_t new_size);
+// No page read has returned a byte beyond it, except before a truncate. Sends no request.
+uint64_t find_known_size(const Request& request, FileId file_id);
 // Call it once no store can be saved any more. The report of that loss may recall the pin.
 void abandon_last_page(const Request& request, OpenInode& inode);
 // Call it before `handle` closes, which ends its pin.

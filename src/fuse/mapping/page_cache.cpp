@@ -112,7 +112,7 @@ Result<uint64_t> read_pages(const Request& request, FuseHandle& handle, uint64_t
   const ByteRange range{offset, offset + pages.size()};
   std::optional<LastPageRead> last_page_read;
   if (inode.may_allow_stores()) last_page_read.emplace(request, handle, range);
-  const auto lock = lock_page_reads<std::shared_lock<std::shared_mutex>>(inode.page_read_mutex);
+  auto lock = lock_page_reads<std::shared_lock<std::shared_mutex>>(inode.page_read_mutex);
   const bool needs_digests = inode.needs_page_digests;
   if (needs_digests) inode.page_digests.begin_read(range);
   ASSIGN_OR_RETURN(uint64_t byte_count, request.run_task(read_padded(handle, offset, pages)));
@@ -122,6 +122,7 @@ Result<uint64_t> read_pages(const Request& request, FuseHandle& handle, uint64_t
   RETURN_IF_ERROR(check_executable(request, handle));
   RETURN_IF_ERROR(check_copy_end(request, handle, offset + pages.size()));
   if (needs_digests) inode.page_digests.store_digests(offset, {pages.data(), pages.size()});
+  lock.unlock();  // The kernel accepts no size until a resize has ended.
   if (last_page_read) last_page_read->finish_read(byte_count);
   if (byte_count < pages.size()) {
     request.get_file_system().open_files.record_candidate(handle.file_id, offset + byte_count);
@@ -166,6 +167,8 @@ void invalidate_page(const FileSystem& file_system, FileId file_id, uint64_t off
 Status resize_pages(const Request& request, FileId file_id, const Resize& resize) {
   const auto inode = request.get_file_system().open_files.find_inode(file_id);
   if (!inode) return resize.run();
+  inode->size_replies.end_earlier_locked_call();
+  if (inode->has_cached_pages) inode->size_replies.wait_for_probes();  // As a write does.
   ++inode->resize_count;
   const absl::Cleanup on_exit = [&] { --inode->resize_count; };
   std::optional<uint64_t> cached_size;
@@ -190,7 +193,11 @@ Status resize_pages(const Request& request, FileId file_id, const Resize& resize
   }
   RETURN_IF_ERROR(resize_with_pin(request, *inode, resize));
   if (content) inode->page_digests.record_truncate(resize.size, std::move(*content));
-  if (zeroes_tail) record_growth(request, *inode, *cached_size);
+  const ByteRange old_sizes = cached_size ? ByteRange{*cached_size, *cached_size + 1}
+                                          : inode->kernel_size.get_size_bounds();
+  if (!resize.grow_only || old_sizes.offset < resize.size) {
+    record_size_change(request, file_id, *inode, old_sizes, resize.size);
+  }
   return {};
 }
 

@@ -82,9 +82,12 @@ void PageDigests::record_truncate(uint64_t size, std::string content) {
   page.digest = compute_digest(content);
 }
 
-void PageDigests::record_unprotected_tail(uint64_t offset) {
+void PageDigests::record_unprotected_tails(ByteRange offsets) {
   const MutexLock lock(mutex_);
-  if (pages_.contains(offset - offset % get_page_size())) unprotected_offsets_.insert(offset);
+  for (auto page = pages_.lower_bound(offsets.offset - offsets.offset % get_page_size());
+       page != pages_.end() && page->first + 1 < offsets.end; ++page) {
+    unprotected_offsets_.insert(std::max(offsets.offset, page->first + 1));
+  }
 }
 
 size_t PageDigests::get_protected_length(uint64_t offset) {

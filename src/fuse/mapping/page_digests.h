@@ -37,9 +37,10 @@ class PageDigests {
   // Call it after this machine has truncated the file to `size`, with the earlier content of the
   // page that holds that offset.
   void record_truncate(uint64_t size, std::string content);
-  // Call it if the kernel may discard stores in its page from `offset` on; see last_page.h. That
-  // lasts until the page is read again.
-  void record_unprotected_tail(uint64_t offset);
+  // Call it if the kernel may discard the rest of a page from any of `offsets` on; see last_page.h.
+  // That lasts until the page is read again. A single offset that starts a page has no effect,
+  // because the kernel drops that page.
+  void record_unprotected_tails(ByteRange offsets);
   // Returns the length of the page at `offset` without such a tail.
   [[nodiscard]] size_t get_protected_length(uint64_t offset);
 

@@ -145,9 +145,11 @@ Status update_size_for_stat(const Request& request, FileId file_id, uint64_t siz
   }
   if (is_thread_of_process(request.get_thread_id(), getpid())) return {};  // Such as a probe.
   const AttributeUse use = read_attribute_use(request);
-  if (use == AttributeUse::kOpen) return {};  // The OPEN request follows.
-  RETURN_IF_ERROR(update_kernel_size(
-      request, file_id, size, use == AttributeUse::kStat ? InodeLock::kFree : InodeLock::kUnknown));
+  // The OPEN request follows. But if the kernel discards this reply, a probe must bring the mode.
+  if (use == AttributeUse::kOpen && !(inode && inode->may_allow_stores())) return {};
+  RETURN_IF_ERROR(
+      update_kernel_size(request, file_id, size,
+                         use == AttributeUse::kUnknown ? InodeLock::kUnknown : InodeLock::kFree));
   if ((!inode || inode->handle_count == 0) && file_system.resize_tracker.may_be_resizing(file_id)) {
     update_size_of_resized_file(request, file_id);
   }
@@ -187,11 +189,17 @@ Status get_attributes(const Request& request, fuse_ino_t inode, fuse_file_info* 
   if (S_ISREG(attributes.mode())) {
     // This request follows the last lookup of a system call, for the permission check.
     file_system.stale_retries.end_resolution(request.get_thread_id());
-    file_system.open_files.record_size_reply(attributes.file_id(), attributes.size());
     file_system.open_files.record_reported_size(attributes, request.get_fetch_time());
     RETURN_IF_ERROR(seeking_handle == nullptr
                         ? update_size_for_stat(request, inode, attributes.size())
                         : update_kernel_size(request, inode, attributes.size(), InodeLock::kHeld));
+    // If no probe can reach the mount, only this reply can update the size.
+    if (is_thread_of_process(request.get_thread_id(), getpid()) ||
+        !file_system.inode_barrier.is_available()) {
+      record_size_reply(request, attributes);
+    } else {
+      keep_kernel_size(request, attributes);
+    }
   }
   file_system.acl_cache.store_attributes(request.get_thread_id(), attributes,
                                          request.get_fetch_time());
@@ -269,7 +277,7 @@ Result<pb::Attributes> change_attributes(const Request& request, fuse_ino_t inod
                                          const struct stat& values, int fields,
                                          fuse_file_info* info) {
   const bool is_resize = (fields & FUSE_SET_ATTR_SIZE) != 0;
-  RETURN_IF_ERROR(begin_size_overwrite(request, get_file_id(inode), is_resize));
+  begin_size_overwrite(request, get_file_id(inode));
   if (ActiveRequest::get_current().is_barrier) {
     return fetch_attributes(request, make_location(inode));
   }
@@ -300,11 +308,11 @@ Status set_attributes(const Request& request, fuse_ino_t inode, struct stat* val
                       fuse_file_info* info) {
   const auto open_inode = request.get_file_system().open_files.find_inode(inode);
   if (open_inode) open_inode->append_tracker.end_call();
-  ASSIGN_OR_RETURN(const auto attributes,
+  ASSIGN_OR_RETURN(auto attributes,
                    mark_missing_as_stale(change_attributes(request, inode, *values, fields, info)));
   request.get_file_system().nodes.update_attributes(inode, attributes);
   if ((fields & FUSE_SET_ATTR_MODE) != 0) request.get_file_system().acl_cache.record_change();
-  if (!finish_size_overwrite(request, attributes)) return {};
+  if (!finish_size_overwrite(request, attributes, (fields & FUSE_SET_ATTR_SIZE) != 0)) return {};
   if (open_inode) open_inode->record_reported_change_count(attributes.change_count());
   return reply_attributes(request, make_entry(attributes));
 }

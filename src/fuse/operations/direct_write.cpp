@@ -124,7 +124,12 @@ Status write_directly(const Request& request, FuseHandle& handle, DirectWrite& w
   OpenInode& inode = *handle.inode;
   if (!inode.may_be_modified) inode.may_be_modified = true;  // All ranks read its cache line.
   const ByteRange range{write.piece.offset, write.piece.offset + write.piece.bytes.size()};
-  if (inode.has_cached_pages) inode.page_digests.record_direct_write(range);
+  if (inode.has_cached_pages) {
+    inode.size_replies.end_earlier_locked_call();
+    // A probe with the present size could erase these bytes from the next read of their page.
+    inode.size_replies.wait_for_probes();
+    inode.page_digests.record_direct_write(range);
+  }
   RETURN_IF_ERROR(place_write(request, handle, write));
   if (inode.has_cached_pages) inode.page_digests.record_direct_write(range);
   const bool must_commit = handle.has_set_id_bits.exchange(false) || (write.flags & O_DSYNC) != 0;

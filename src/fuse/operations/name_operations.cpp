@@ -1,4 +1,5 @@
 // Requests that resolve, create and remove names.
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -12,18 +13,20 @@ namespace {
 // A private name never changes its meaning, and each lookup costs a round trip.
 constexpr double kPrivateNameTimeoutSeconds = 1e9;
 
+// A lookup leaves the size of a file that may get stores unchanged; see size_update.h.
 Status reply_entry(const Request& request, fuse_ino_t parent, const char* name,
                    const pb::Attributes& attributes, double name_timeout_seconds = 0,
-                   bool is_for_page_read = false, TimedReplies::Permit* permit = nullptr) {
-  // The probe of a page read has a size that includes the bytes of that read.
-  if (!is_for_page_read) {
-    request.get_file_system().open_files.record_size_reply(attributes.file_id(), attributes.size());
+                   bool may_change_size = false, TimedReplies::Permit* permit = nullptr) {
+  const std::optional<uint64_t> unchanged_size =
+      may_change_size ? std::nullopt : find_unchanged_size(request, attributes.file_id());
+  if (!unchanged_size && (may_change_size || !keep_kernel_size(request, attributes))) {
+    request.get_file_system().open_files.record_reported_size(attributes, request.get_fetch_time(),
+                                                              permit != nullptr);
   }
-  request.get_file_system().open_files.record_reported_size(attributes, request.get_fetch_time(),
-                                                            permit != nullptr);
   NodeTable& nodes = request.get_file_system().nodes;
   fuse_entry_param entry = make_entry(attributes);
   entry.entry_timeout = name_timeout_seconds;
+  if (unchanged_size) entry.attr.st_size = static_cast<off_t>(*unchanged_size);
   const bool may_allocate = permit != nullptr && !nodes.get_last_attributes(attributes.file_id());
   entry.ino = nodes.add_reference(request.get_thread_id(), {parent, name}, attributes);
   request.get_file_system().access_proofs.add_reference(attributes);
@@ -78,14 +81,16 @@ Result<pb::Attributes> resolve_name(const Request& request, fuse_ino_t parent, c
 Status look_up_private_name(const Request& request, const char* name) {
   const auto parsed = InodeBarrier::parse_private_name(name);
   if (!parsed) return make_error(ErrorCode::kNotFound, "\"{}\" is not a private name", name);
-  const auto attributes = fetch_attributes(request, make_location(parsed->file_id));
+  const auto attributes = parsed->is_probe
+                              ? fetch_probe_attributes(request, parsed->file_id)
+                              : fetch_attributes(request, make_location(parsed->file_id));
   // ENOENT would mean that the mount point cannot be reached.
   if (has_error(attributes, ErrorCode::kNotFound) || has_error(attributes, ErrorCode::kStaleFile)) {
     return make_error(ErrorCode::kIo, "{}", attributes.error().message);
   }
   RETURN_IF_ERROR(attributes);
   return reply_entry(request, kPrivateDirectoryId, name, *attributes,
-                     parsed->is_probe ? 0 : kPrivateNameTimeoutSeconds, parsed->is_for_page_read);
+                     parsed->is_probe ? 0 : kPrivateNameTimeoutSeconds, parsed->is_probe);
 }
 
 void record_lookup(const Request& request, fuse_ino_t parent, const char* name,
@@ -95,12 +100,54 @@ void record_lookup(const Request& request, fuse_ino_t parent, const char* name,
       attributes != nullptr && S_ISDIR(attributes->mode()) ? attributes->file_id() : 0);
 }
 
+bool may_be_renaming(pid_t thread_id) {
+  const std::optional<SystemCall> call = read_system_call(thread_id);
+  switch (call ? call->number : kNoSystemCall) {
+#ifdef SYS_rename  // Newer architectures lack it.
+    case SYS_rename:
+#endif
+    case SYS_renameat:
+    case SYS_renameat2:
+    case SYS_io_uring_enter:
+    case kNoSystemCall:
+      return true;
+    default:
+      return false;
+  }
+}
+
+// Returns true if the lookup may be that of a rename's target, and the inode has lost the name of
+// the source; see rename_lookups.h.
+Result<bool> has_rename_source_moved(const Request& request, fuse_ino_t parent, const char* name,
+                                     const pb::Attributes& attributes) {
+  RenameLookups& lookups = request.get_file_system().rename_lookups;
+  const auto source =
+      lookups.add_lookup(request.get_thread_id(), {parent, name}, attributes.file_id());
+  if (!source || !may_be_renaming(request.get_thread_id())) return false;
+  if (!S_ISDIR(attributes.mode()) && attributes.link_count() > 1) {
+    const auto current = fetch_attributes(request, make_location(source->parent_id, source->text));
+    if (current && current->file_id() == attributes.file_id()) return false;
+    if (has_error(current, ErrorCode::kInterrupted)) return tl::unexpected(current.error());
+  }
+  lookups.record_refusal(request.get_thread_id(), attributes.file_id());
+  return true;
+}
+
+// The kernel then resolves both paths again, once.
+Status reply_moved_source(const Request& request) {
+  fuse_reply_err(request.get_raw(), ESTALE);
+  return {};
+}
+
 Status reply_leased_name(const Request& request, fuse_ino_t parent, const char* name,
                          const LeasedInodes::Answer& answer) {
   record_lookup(request, parent, name, answer.attributes ? &*answer.attributes : nullptr);
   if (answer.attributes) {
+    ASSIGN_OR_RETURN(const bool has_moved,
+                     has_rename_source_moved(request, parent, name, *answer.attributes));
+    if (has_moved) return reply_moved_source(request);
     return reply_entry(request, parent, name, *answer.attributes, /*name_timeout_seconds=*/0,
-                       /*is_for_page_read=*/false, answer.permit.get());
+                       /*may_change_size=*/false, answer.permit.get());
   }
   if (!answer.permit)
     return make_error(ErrorCode::kNotFound, "no such file or directory: \"{}\"", name);
@@ -128,6 +175,9 @@ Status look_up_name(const Request& request, fuse_ino_t parent, const char* name)
   record_lookup(request, parent, name, resolved ? &*resolved : nullptr);
   RETURN_IF_ERROR(resolved);
   const pb::Attributes& attributes = *resolved;
+  ASSIGN_OR_RETURN(const bool has_moved,
+                   has_rename_source_moved(request, parent, name, attributes));
+  if (has_moved) return reply_moved_source(request);
   request.store_lookup(attributes);
   return reply_entry(request, parent, name, attributes);
 }
@@ -165,12 +215,11 @@ Status make_link(const Request& request, fuse_ino_t inode, fuse_ino_t parent, co
   pb::Link::Request message;
   *message.mutable_source() = make_location(inode);
   *message.mutable_target() = make_location(parent, name);
-  RETURN_IF_ERROR(mark_missing_as_stale(
-      begin_size_overwrite(request, get_file_id(inode), /*is_resize=*/false)));
+  begin_size_overwrite(request, get_file_id(inode));
   ASSIGN_OR_RETURN(const auto reply, mark_missing_as_stale(request.call(std::move(message))));
   record_entry_change(request, parent, name);
-  const pb::Attributes attributes = complete_attributes(request, reply.attributes(), inode);
-  if (!finish_size_overwrite(request, attributes)) return {};
+  pb::Attributes attributes = complete_attributes(request, reply.attributes(), inode);
+  if (!finish_size_overwrite(request, attributes, /*is_resize=*/false)) return {};
   return reply_entry(request, parent, name, attributes);
 }
 

@@ -109,13 +109,6 @@ OpenInode* OpenFiles::log_event(const SizeEvent& event) {
   return position == entries_.end() ? nullptr : position->second.inode.get();
 }
 
-void OpenFiles::record_size_reply(FileId file_id, uint64_t size) {
-  const std::shared_ptr<OpenInode> inode = find_inode(file_id);
-  if (inode && inode->may_allow_stores() && inode->kernel_size.get_exact_size() != size) {
-    inode->size_replies.add_reply(size);
-  }
-}
-
 void OpenFiles::record_reported_size(const pb::Attributes& attributes, LocalTime fetch_time,
                                      bool has_timeout) {
   if (!S_ISREG(attributes.mode())) return;
@@ -138,7 +131,6 @@ void OpenFiles::record_candidate(FileId file_id, uint64_t size) {
 }
 
 void OpenFiles::record_overwrite(FileId file_id, std::optional<uint64_t> size) {
-  if (size) record_size_reply(file_id, *size);
   const pid_t thread_id = ActiveRequest::get_current().thread_id;
   const MutexLock lock(mutex_);
   OpenInode* inode = log_event({SizeEvent::Kind::kOverwrite, file_id, size, thread_id});

@@ -155,8 +155,6 @@ class OpenFiles {
   // Call it before each LOOKUP or GETATTR reply. `attributes` are not older than `fetch_time`.
   void record_reported_size(const pb::Attributes& attributes, LocalTime fetch_time,
                             bool has_timeout = false);
-  // Call it before that; see SizeReplies.
-  void record_size_reply(FileId file_id, uint64_t size);
   // For any other reply from which the kernel may cache `size`.
   void record_candidate(FileId file_id, uint64_t size);
   // See KernelSize. Call it without a `size` before that is fetched, and again before the reply.

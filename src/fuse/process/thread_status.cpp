@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 
 #include "system/files.h"
@@ -57,6 +58,15 @@ std::vector<gid_t> ThreadStatus::list_groups() const {
     position = result.ptr;
   }
   return groups;
+}
+
+bool is_waiting_for_page(pid_t thread_id) {
+  const system::FileDescriptor file(
+      open(fmt::format("/proc/{}/wchan", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 64> buffer{};
+  const std::string_view function(
+      buffer.data(), std::max<ssize_t>(read(file.get_number(), buffer.data(), buffer.size()), 0));
+  return function.starts_with("folio_wait_") || function.starts_with("__folio_lock");
 }
 
 }  // namespace leasefs::fuse

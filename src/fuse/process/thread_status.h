@@ -29,4 +29,7 @@ class ThreadStatus {
   std::string text_;
 };
 
+// True if /proc shows that the thread sleeps until a page of a page cache is unlocked or written.
+bool is_waiting_for_page(pid_t thread_id);
+
 }  // namespace leasefs::fuse

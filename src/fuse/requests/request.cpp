@@ -2,6 +2,7 @@
 
 #include <linux/fuse.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "fuse/process/capabilities.h"
 #include "fuse/process/thread_status.h"
@@ -53,6 +54,12 @@ Request::Request(fuse_req_t raw, CallerCheck& caller_check)
       request.is_modifying && request.opcode != FUSE_WRITE) {
     file_system_.leased_inodes.get_timed_replies().record_change(get_thread_id());
   }
+  if (const ActiveRequest& request = ActiveRequest::get_current(); request.opcode != FUSE_LOOKUP &&
+                                                                   request.opcode != FUSE_READ &&
+                                                                   request.opcode != FUSE_WRITE) {
+    file_system_.rename_lookups.observe_request(get_thread_id(), request.node_id,
+                                                request.is_modifying);
+  }
   // An OPEN must not take the layout of an earlier system call, whose last steps the kernel
   // skipped.
   if (prefetched_path_ && prefetched_path_->reply.has_layout() &&
@@ -91,6 +98,14 @@ const pb::Attributes* Request::find_preceding_lookup(FileId file_id) const {
 
 void Request::fill_credentials(pb::RequestContext& context) const {
   const fuse_ctx& caller = *fuse_req_ctx(raw_);
+  // A write-back has user id 0, and a probe that of the daemon. A per-user key may act as neither.
+  const client::ClientConfig& config = file_system_.context.get_config();
+  if (config.key.user_id && caller.uid != *config.key.user_id &&
+      (ActiveRequest::get_current().is_for_page_cache ||
+       is_thread_of_process(caller.pid, getpid()))) {
+    *context.mutable_credentials() = config.session.credentials;
+    return;
+  }
   pb::Credentials& credentials = *context.mutable_credentials();
   credentials.set_user_id(caller.uid);
   credentials.add_group_ids(caller.gid);

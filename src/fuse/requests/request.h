@@ -19,6 +19,7 @@
 #include "fuse/names/locked_lookups.h"
 #include "fuse/names/node_table.h"
 #include "fuse/names/path_prefetcher.h"
+#include "fuse/names/rename_lookups.h"
 #include "fuse/names/stale_retries.h"
 #include "fuse/operations/lost_locks.h"
 #include "fuse/operations/open_files.h"
@@ -60,6 +61,7 @@ struct FileSystem {
   AclCache acl_cache;
   DirectoryLookups directory_lookups;
   LockedLookups locked_lookups;
+  RenameLookups rename_lookups;
   JobCache job_cache{context.get_runtime()};
   ResizeTracker resize_tracker;
   StaleRetries stale_retries{context.get_runtime()};

@@ -136,8 +136,6 @@ std::future<PrivateCallResult> InodeBarrier::start_call(const std::string& name,
 std::optional<InodeBarrier::PrivateName> InodeBarrier::parse_private_name(std::string_view name) {
   PrivateName parsed{.is_probe = name.ends_with(kProbeSuffix)};
   const auto result = std::from_chars(name.data(), name.data() + name.size(), parsed.file_id);
-  parsed.is_for_page_read =
-      parsed.is_probe && !std::string_view(result.ptr, name.end()).starts_with(".0");
   return result.ec == std::errc() ? std::optional(parsed) : std::nullopt;
 }
 

@@ -42,7 +42,6 @@ class InodeBarrier {
   struct PrivateName {
     FileId file_id = 0;
     bool is_probe = false;
-    bool is_for_page_read = false;
   };
 
   // Marks the open() for that write-back, which must keep the pages.
@@ -52,7 +51,7 @@ class InodeBarrier {
 
   // Each call runs in a new thread. The result is ready once the kernel has processed the reply.
   std::future<PrivateCallResult> start_barrier(FileId file_id) const;
-  // Probes with the same `name_index` can wait for each other. It is above 0 for a page read.
+  // Probes with the same `name_index` can wait for each other.
   [[nodiscard]] std::future<PrivateCallResult> start_probe(FileId file_id,
                                                            size_t name_index = 0) const;
   // A probe through a descriptor of another thread, which needs no name.

@@ -168,6 +168,12 @@ std::optional<uint64_t> KernelSize::get_exact_size() const {
   return truncating_open_count_ > 0 && size != 0 ? std::nullopt : size;
 }
 
+ByteRange KernelSize::get_size_bounds() const {
+  const MutexLock lock(mutex_);
+  return {truncating_open_count_ > 0 ? 0 : present_sizes_.get_min_size(),
+          present_sizes_.get_max_size().value_or(kMaxFileSize) + 1};
+}
+
 bool KernelSize::may_be_below(uint64_t size) const {
   const MutexLock lock(mutex_);
   return present_sizes_.has_size_below(size) || (size > 0 && truncating_open_count_ > 0);

@@ -82,6 +82,8 @@ class KernelSize {
   [[nodiscard]] bool may_equal(uint64_t size) const;
   // Returns the size if the kernel has it now and no reply in flight can change it.
   [[nodiscard]] std::optional<uint64_t> get_exact_size() const;
+  // Returns the hull of the sizes that the kernel may have, or get from a reply in flight.
+  [[nodiscard]] ByteRange get_size_bounds() const;
   [[nodiscard]] bool may_be_below(uint64_t size) const;
   [[nodiscard]] bool may_be_within(ByteRange range) const;
   // True if may_equal() holds for a size other than `size`.

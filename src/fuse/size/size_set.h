@@ -46,6 +46,10 @@ class SizeSet {
   [[nodiscard]] uint64_t get_min_size() const {
     return sizes_.empty() ? 0 : std::ranges::min(sizes_);
   }
+  // Returns nothing if it has every size, or none.
+  [[nodiscard]] std::optional<uint64_t> get_max_size() const {
+    return sizes_.empty() ? std::nullopt : std::optional(std::ranges::max(sizes_));
+  }
   bool operator==(const SizeSet&) const = default;
   [[nodiscard]] std::optional<uint64_t> get_only_size() const {
     return sizes_.size() == 1 ? std::optional(sizes_.front()) : std::nullopt;

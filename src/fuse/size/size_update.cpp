@@ -108,6 +108,25 @@ bool has_open_returned(const FuseHandle& handle) {
   return call && call != handle.truncating_call;
 }
 
+std::shared_ptr<OpenInode> find_mappable_inode(const Request& request, FileId file_id) {
+  auto inode = request.get_file_system().open_files.find_inode(file_id);
+  return inode && inode->may_allow_stores() ? inode : nullptr;
+}
+
+// If an overwrite raises the size, newer kernels erase the stores between the two sizes. After a
+// probe they write them back. Returns true if the kernel has the size of the new `attributes`.
+Result<bool> apply_size_before_overwrite(const Request& request, pb::Attributes& attributes) {
+  const pb::Location location = make_location(attributes.file_id());
+  ASSIGN_OR_RETURN(pb::Attributes current, fetch_attributes(request, location));
+  const Status status =
+      update_kernel_size(request, attributes.file_id(), current.size(), InodeLock::kHeld);
+  request.get_file_system().open_files.record_overwrite(attributes.file_id(), std::nullopt);
+  ASSIGN_OR_RETURN(attributes, fetch_attributes(request, location));
+  RETURN_IF_ERROR(status);
+  return attributes.size() == current.size() &&
+         request.get_file_system().inode_barrier.is_available();
+}
+
 bool begin_reply(const Request& request) {
   if (ActiveRequest::get_current().begin_reply()) return true;
   fuse_reply_none(request.get_raw());  // It could overtake the error of the interrupt monitor.
@@ -188,7 +207,7 @@ void raise_size_for_page_read(const Request& request, const FuseHandle& handle, 
   std::vector<std::future<PrivateCallResult>> calls;
   std::optional<uint64_t> cached_size;
   LocalTime next_start_time = start_time;
-  while (cached_size < get_outdated_sizes().end && may_be_outdated() && inode.resize_count == 0 &&
+  while (cached_size < get_outdated_sizes().end && may_be_outdated() &&
          Clock::now() - start_time < kBarrierTimeout && next_start_time != LocalTime::max()) {
     const LocalTime now = Clock::now();
     if (now >= next_start_time) {
@@ -210,27 +229,81 @@ void raise_size_for_page_read(const Request& request, const FuseHandle& handle, 
   inode.kernel_size.finish_probe(probe, cached_size, /*holds_inode_lock=*/false);
 }
 
-Status begin_size_overwrite(const Request& request, FileId file_id, bool is_resize) {
-  OpenFiles& open_files = request.get_file_system().open_files;
-  // If an overwrite raises the size, newer kernels erase the stores between the two sizes. After a
-  // probe they write them back. During a resize the kernel would discard the probe's reply.
-  if (const auto inode = open_files.find_inode(file_id);
-      !is_resize && inode && inode->may_have_stores()) {
-    ASSIGN_OR_RETURN(const auto attributes, fetch_attributes(request, make_location(file_id)));
-    RETURN_IF_ERROR(update_kernel_size(request, file_id, attributes.size(), InodeLock::kHeld));
+Result<pb::Attributes> fetch_probe_attributes(const Request& request, FileId file_id) {
+  const auto inode = find_mappable_inode(request, file_id);
+  // During a resize the kernel discards the reply.
+  const auto needs_pin = [&] {
+    return inode && inode->has_cached_pages && inode->resize_count == 0;
+  };
+  while (true) {
+    std::optional<SizeHold> hold;
+    if (needs_pin()) hold.emplace(request, file_id, *inode);
+    ASSIGN_OR_RETURN(auto attributes, fetch_attributes(request, make_location(file_id)));
+    if (!hold && needs_pin()) continue;  // The first page read has begun meanwhile.
+    record_size_reply(request, attributes);
+    return attributes;
   }
-  open_files.record_overwrite(file_id, std::nullopt);
-  return {};
 }
 
-bool finish_size_overwrite(const Request& request, const pb::Attributes& attributes) {
-  if (!begin_reply(request)) return false;
-  OpenFiles& open_files = request.get_file_system().open_files;
-  if (const auto inode = open_files.find_inode(attributes.file_id())) {
-    const auto size = inode->kernel_size.get_exact_size();
-    if (size && *size < attributes.size()) record_growth(request, *inode, *size);
+void record_size_reply(const Request& request, const pb::Attributes& attributes) {
+  const auto inode = find_mappable_inode(request, attributes.file_id());
+  if (inode && inode->kernel_size.get_exact_size() != attributes.size()) {
+    inode->size_replies.add_unlocked_reply(attributes.size());
   }
-  open_files.record_overwrite(attributes.file_id(), attributes.size());
+}
+
+std::optional<uint64_t> find_unchanged_size(const Request& request, FileId file_id) {
+  const auto inode = find_mappable_inode(request, file_id);
+  return inode ? inode->kernel_size.get_exact_size() : std::nullopt;
+}
+
+// The notification counts as a change of the inode since the request. It does not block.
+bool keep_kernel_size(const Request& request, const pb::Attributes& attributes) {
+  const auto inode = find_mappable_inode(request, attributes.file_id());
+  if (!inode || inode->kernel_size.get_exact_size() == attributes.size()) return false;
+  fuse_lowlevel_notify_inval_inode(request.get_file_system().kernel_session, attributes.file_id(),
+                                   /*off=*/-1, /*len=*/0);
+  return true;
+}
+
+void begin_size_overwrite(const Request& request, FileId file_id) {
+  OpenFiles& open_files = request.get_file_system().open_files;
+  if (const auto inode = open_files.find_inode(file_id)) {
+    inode->size_replies.end_earlier_locked_call();
+  }
+  open_files.record_overwrite(file_id, std::nullopt);
+}
+
+bool finish_size_overwrite(const Request& request, pb::Attributes& attributes, bool is_resize) {
+  const FileId file_id = attributes.file_id();
+  const auto inode = find_mappable_inode(request, file_id);
+  std::optional<SizeHold> hold;
+  std::optional<ByteRange> old_sizes;
+  const std::optional<uint64_t> kernel_size =
+      inode ? inode->kernel_size.get_exact_size() : std::nullopt;
+  // During a resize the kernel would discard a probe's reply, and a barrier must update the size.
+  if (!is_resize && kernel_size && !inode->size_replies.has_checked_read() &&
+      !ActiveRequest::get_current().is_barrier) {
+    attributes.set_size(*kernel_size);  // A change could meet the first page read.
+  } else if (!is_resize && inode && inode->has_cached_pages &&
+             (kernel_size != attributes.size() ||
+              find_known_size(request, file_id) > attributes.size())) {
+    hold.emplace(request, file_id, *inode);
+    // The request has taken effect. After a failure, a write-back reports what the reply erases.
+    const Result<bool> is_applied = apply_size_before_overwrite(request, attributes);
+    if (!is_applied) {
+      spdlog::info("cannot update the size of file {}: {}", file_id, is_applied.error().message);
+    } else if (*is_applied) {
+      old_sizes = {attributes.size(), attributes.size() + 1};
+    }
+  }
+  if (!begin_reply(request)) return false;
+  if (inode) {
+    if (!old_sizes) old_sizes = inode->size_replies.find_old_sizes();
+    record_size_change(request, file_id, *inode,
+                       old_sizes.value_or(inode->kernel_size.get_size_bounds()), attributes.size());
+  }
+  request.get_file_system().open_files.record_overwrite(file_id, attributes.size());
   return true;
 }
 

@@ -25,15 +25,28 @@ void start_size_barrier(const Request& request, FileId file_id);
 Result<std::optional<uint64_t>> find_cached_size(const Request& request, FileId file_id,
                                                  const KernelSize& kernel_size);
 // For a page read that has found the file to have all bytes of `range`. Raises the kernel's size to
-// its end while the pages are locked. Gives up beside a local call that extends the file, during
-// which the kernel accepts no size.
+// its end while the pages are locked. Gives up after a timeout, because a local call that extends
+// the file may wait for those pages, and the kernel accepts no size during it.
 void raise_size_for_page_read(const Request& request, const FuseHandle& handle, ByteRange range);
 
+// In a file that may get stores, only a probe's LOOKUP or GETATTR reply may change the kernel's
+// size; see size_replies.h. The next four add nothing for other files.
+//
+// Returns the attributes for the LOOKUP of a probe. A recall of the pin waits for that probe.
+Result<pb::Attributes> fetch_probe_attributes(const Request& request, FileId file_id);
+// Call it before any other reply that may change the size all the same.
+void record_size_reply(const Request& request, const pb::Attributes& attributes);
+// For a reply whose size no program sees. Returns a size that changes nothing, if one is known.
+std::optional<uint64_t> find_unchanged_size(const Request& request, FileId file_id);
+// Makes the kernel discard the attributes of the reply, unless it has their size. The caller of
+// stat() still gets them. Returns true if it has done so.
+bool keep_kernel_size(const Request& request, const pb::Attributes& attributes);
+
 // Call it before fetching the attributes for a SETATTR or LINK reply.
-Status begin_size_overwrite(const Request& request, FileId file_id, bool is_resize);
+void begin_size_overwrite(const Request& request, FileId file_id);
 // Call these two directly before the reply that sets or extends the size. If the request has been
-// abandoned they end it without a reply, and return false.
-bool finish_size_overwrite(const Request& request, const pb::Attributes& attributes);
+// abandoned they end it without a reply, and return false. The first may update `attributes`.
+bool finish_size_overwrite(const Request& request, pb::Attributes& attributes, bool is_resize);
 bool record_size_extension(const Request& request, const FuseHandle& handle, uint64_t end);
 
 }  // namespace leasefs::fuse

@@ -46,11 +46,22 @@ TEST_F(CroppedPageTest, StoresInsideAndOutsideTheWrittenBytesConflict) {
 TEST(PageDigestsTest, UnprotectedTailLastsUntilThePageIsReadAgain) {
   PageDigests digests;
   digests.begin_read({0, 2 * get_page_size()});
-  digests.record_unprotected_tail(get_page_size() + 100);
+  digests.record_unprotected_tails({get_page_size() + 100, get_page_size() + 101});
   EXPECT_EQ(digests.get_protected_length(0), get_page_size());
   EXPECT_EQ(digests.get_protected_length(get_page_size()), 100);
   digests.begin_read({get_page_size(), 2 * get_page_size()});
   EXPECT_EQ(digests.get_protected_length(get_page_size()), get_page_size());
+}
+
+TEST(PageDigestsTest, UnknownSizeLeavesEveryLaterPageUnprotected) {
+  PageDigests digests;
+  digests.begin_read({0, 3 * get_page_size()});
+  digests.record_unprotected_tails({0, 1});
+  EXPECT_EQ(digests.get_protected_length(0), get_page_size());
+  digests.record_unprotected_tails({100, get_page_size() + 200});
+  EXPECT_EQ(digests.get_protected_length(0), 100);
+  EXPECT_EQ(digests.get_protected_length(get_page_size()), 1);
+  EXPECT_EQ(digests.get_protected_length(2 * get_page_size()), get_page_size());
 }
 
 }  // namespace
