@@ -231,12 +231,15 @@ void DataServerLink::record_failure() {
   last_failure_time_ = runtime_.get_time();
 }
 
-void DataServerLink::close_write_channel() {
+void DataServerLink::replace_stuck_write_channel() {
+  if (std::exchange(stuck_write_count_, acknowledged_write_count_) == acknowledged_write_count_) {
+    return mark_unreachable("PING, but no WRITE on two connections");
+  }
   if (write_channel_) write_channel_->close();
 }
 
 void DataServerLink::close_channels() {
-  close_write_channel();
+  if (write_channel_) write_channel_->close();
   if (read_channel_) read_channel_->close();
 }
 
@@ -279,8 +282,8 @@ Task<> DataServerLink::run_write_channel_ping() {
   std::ignore = co_await call<pb::Ping>(write_channel_, {}, kCallTimeout);
 }
 
-void DataServerLink::mark_unreachable() {
-  spdlog::warn("data server {} at {} answers neither WRITE nor PING", name_, address_);
+void DataServerLink::mark_unreachable(std::string_view answered_calls) {
+  spdlog::warn("data server {} at {} answers {}", name_, address_, answered_calls);
   last_failure_time_ = runtime_.get_time();
   first_failure_time_ = last_failure_time_ - kUnreachableAfter;
   close_channels();

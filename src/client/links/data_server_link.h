@@ -72,12 +72,13 @@ class DataServerLink {
   [[nodiscard]] std::optional<LocalTime> get_silence_start() const;
   // Closes the write channel if it stays silent for the timeout of a call.
   void ping_write_channel();
-  // Fails its calls, whose repetitions open a new one.
-  void close_write_channel();
+  // Fails its calls, whose repetitions open a new one. If no WRITE has been acknowledged since the
+  // last replacement, the path passes only small packets, and the server counts as unreachable.
+  void replace_stuck_write_channel();
   // Returns true if the server answers on the read channel within kPingTimeout.
   Task<bool> ping_server();
   // Fails all calls, and makes is_unreachable() true.
-  void mark_unreachable();
+  void mark_unreachable(std::string_view answered_calls);
 
  private:
   template <typename M>
@@ -113,6 +114,7 @@ class DataServerLink {
   rpc::ChannelPointer write_channel_;
   rpc::ChannelPointer read_channel_;
   uint64_t acknowledged_write_count_ = 0;
+  std::optional<uint64_t> stuck_write_count_;    // Its value at the last replacement.
   Duration ticket_lifetime_ = kNoTimeout;        // Of the latest WRITE.
   std::optional<LocalTime> first_failure_time_;  // Of the current run of transport failures.
   LocalTime last_failure_time_;

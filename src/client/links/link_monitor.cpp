@@ -139,7 +139,7 @@ Task<> LinkMonitor::probe_silent_link(ServerId server_id, DataServerLink& link) 
     const bool is_alive = co_await link.ping_server();
     if (link.get_silence_start() != silence_start) co_return;
     if (is_alive && !is_congested() && runtime_.get_time() >= stuck_time) {
-      link.close_write_channel();
+      link.replace_stuck_write_channel();
       co_return probe_silent_links();
     }
     if (is_alive || is_congested()) {
@@ -155,7 +155,7 @@ Task<> LinkMonitor::probe_silent_link(ServerId server_id, DataServerLink& link) 
       if (missed_count == kMissedPingCountForMassProbe && link.is_up()) probe_silent_links();
     }
   }
-  link.mark_unreachable();
+  link.mark_unreachable("neither WRITE nor PING");
 }
 
 Task<bool> LinkMonitor::detect_isolation() {
