@@ -79,8 +79,12 @@ void ActiveService::send_reply(rpc::PendingReply reply, prometheus::Histogram& d
 template <typename M, typename Service, typename Function>
 Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Policy policy,
                                                          Service& service, Function function) {
+  if (!requests_.try_admit(*call.channel, policy.has_priority)) co_await requests_.wait_for_turn();
+  term_.runtime.reach_fault_point("request_started");
   const pb::RequestContext& context = get_context(call.request);
   Result<Caller> caller = identify_caller(std::move(call.channel), context);
+  static const std::string_view kMethodName = M::descriptor()->name();
+  if (caller) caller->method_name = kMethodName;
   const bool is_confined = caller && caller->is_confined();
   Status status = caller ? Status() : tl::unexpected(caller.error());
   if (status) status = keys_.apply_policy(*caller, call.request, policy.needs_lease);
@@ -238,7 +242,7 @@ void ActiveService::add_handlers() {
   constexpr Policy kDurableRead{
       .needs_lease = true, .is_refused_under_overload = true, .is_result_durable = true};
   constexpr Policy kOperator{.role = rpc::Role::kOperator};
-  constexpr Policy kServer{.role = rpc::Role::kServer};
+  constexpr Policy kServer{.role = rpc::Role::kServer, .has_priority = true};
 
   add_handler<pb::Stat>(kDurableRead, attributes_, &AttributeService::stat_inode);
   add_handler<pb::StatPath>(kDurableRead, paths_, &PathService::stat_path);
@@ -261,8 +265,9 @@ void ActiveService::add_handlers() {
   add_handler<pb::SetLock>(kNewWork, locks_, &LockService::set_lock);
   add_handler<pb::TestLock>(kNewWork, locks_, &LockService::test_lock);
 
-  add_handler<pb::Connect>(kAnyPeer, leases_, &LeaseService::connect_client);
-  add_handler<pb::Renew>(kEssential, leases_, &LeaseService::renew_lease);
+  add_handler<pb::Connect>({.has_priority = true}, leases_, &LeaseService::connect_client);
+  add_handler<pb::Renew>({.needs_lease = true, .has_priority = true}, leases_,
+                         &LeaseService::renew_lease);
   add_handler<pb::Disconnect>(kEssential, leases_, &LeaseService::disconnect_client);
   add_handler<pb::Open>(kNewWork, layouts_, &LayoutService::open_file);
   add_handler<pb::LayoutGet>(kDurableRead, layouts_, &LayoutService::get_layout);

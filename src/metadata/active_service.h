@@ -59,6 +59,7 @@ class ActiveService {
     bool needs_lease = false;
     bool is_refused_under_overload = false;
     bool is_result_durable = false;  // The handler itself waits for the journal if it must.
+    bool has_priority = false;       // See RequestQueue.
   };
 
   void add_handlers();
@@ -80,6 +81,7 @@ class ActiveService {
   rpc::Dispatcher& dispatcher_;
   size_t pending_reply_count_ = 0;
   Term term_;
+  RequestQueue requests_{term_.runtime};
   Sessions sessions_{term_};
   CommandOrder command_order_{term_};
   Confinement confinement_{term_};
@@ -101,15 +103,15 @@ class ActiveService {
   Repair repair_{term_, servers_, tracker_};
   Rebalancer rebalancer_{term_, servers_, repair_};
   PendingDeletions pending_deletions_{term_, grace_};
-  SpaceService space_{term_, sessions_, servers_, updates_, repair_, pending_deletions_};
-  QuotaGrants quota_grants_{term_, sessions_, space_};
+  SpaceService space_{term_, sessions_, servers_, updates_, repair_, pending_deletions_, grace_};
+  QuotaGrants quota_grants_{term_, sessions_, space_, grace_};
   UsageAuditor auditor_{term_, servers_, conflict_queue_};
 
   RewriteChecker rewrites_{term_, servers_};
 
   ActivityService activity_{term_};
   QosService qos_{term_, sessions_};
-  LeaseService leases_{term_, sessions_, grace_, recalls_, encoder_, servers_};
+  LeaseService leases_{term_, sessions_, grace_, recalls_, encoder_, servers_, requests_};
   NamespaceService names_{term_, sessions_, servers_, directory_leases_, quota_grants_};
   PathService paths_{term_, sessions_, encoder_, directory_leases_};
   AttributeService attributes_{
@@ -135,7 +137,8 @@ class ActiveService {
                         leases_, tracker_,  repair_,  rebalancer_};
   InspectionAttributes inspection_attributes_{term_,  command_attributes_, attributes_,
                                               names_, incomplete_files_,   status_};
-  OperatorService operations_{term_, servers_, fences_, conflict_queue_, leases_, repair_, grace_};
+  OperatorService operations_{term_,           sessions_, servers_, fences_,
+                              conflict_queue_, leases_,   repair_,  grace_};
   TaskScope scope_;
 };
 

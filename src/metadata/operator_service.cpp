@@ -13,7 +13,7 @@ constexpr std::chrono::days kMaxMaintenanceDuration{30};
 }  // namespace
 
 Task<Result<pb::Recall::Reply>> OperatorService::recall_layouts(
-    const Caller& /*caller*/, const pb::Recall::Request& request) {
+    const Caller& caller, const pb::Recall::Request& request) {
   const ByteRange range = request.has_range() ? decode_range(request.range()) : kWholeFile;
   if (range.is_empty()) {
     co_return make_error(ErrorCode::kInvalidArgument, "the range [{}, {}) is empty", range.offset,
@@ -30,8 +30,8 @@ Task<Result<pb::Recall::Reply>> OperatorService::recall_layouts(
   pb::Recall::Reply reply;
   std::vector<Task<Status>> recalls;
   for (FileId file_id : file_ids) {
-    recalls.push_back(
-        recall_file(AccessRequest::make_recall(file_id, range, request.client_id()), reply));
+    recalls.push_back(recall_file(
+        caller, AccessRequest::make_recall(file_id, range, request.client_id()), reply));
   }
   CO_RETURN_IF_ERROR(co_await wait_for_all(term_.runtime, std::move(recalls)));
   // An eviction removes the client's layouts before their tickets are fenced.
@@ -62,10 +62,11 @@ Result<absl::btree_set<FileId>> OperatorService::find_recalled_files(
   return file_ids;
 }
 
-Task<Status> OperatorService::recall_file(AccessRequest access, pb::Recall::Reply& reply) {
+Task<Status> OperatorService::recall_file(const Caller& caller, AccessRequest access,
+                                          pb::Recall::Reply& reply) {
   uint64_t fence_id = 0;
   {
-    ConflictQueue::Claim claim(conflict_queue_);
+    ConflictQueue::Claim claim(conflict_queue_, sessions_.make_requester(caller));
     while (term_.state.files.contains(access.file_id)) {
       if (co_await claim.try_acquire(access)) break;
     }

@@ -10,9 +10,11 @@ namespace leasefs::metadata {
 
 class OperatorService {
  public:
-  OperatorService(Term& term, DataServers& servers, Fences& fences, ConflictQueue& conflict_queue,
-                  LeaseService& leases, Repair& repair, const Grace& grace)
+  OperatorService(Term& term, const Sessions& sessions, DataServers& servers, Fences& fences,
+                  ConflictQueue& conflict_queue, LeaseService& leases, Repair& repair,
+                  const Grace& grace)
       : term_(term),
+        sessions_(sessions),
         servers_(servers),
         fences_(fences),
         conflict_queue_(conflict_queue),
@@ -42,9 +44,10 @@ class OperatorService {
   [[nodiscard]] Result<absl::btree_set<FileId>> find_recalled_files(
       const pb::Recall::Request& request) const;
   // Adds its counts to `reply`.
-  Task<Status> recall_file(AccessRequest access, pb::Recall::Reply& reply);
+  Task<Status> recall_file(const Caller& caller, AccessRequest access, pb::Recall::Reply& reply);
 
   Term& term_;
+  const Sessions& sessions_;
   DataServers& servers_;
   Fences& fences_;
   ConflictQueue& conflict_queue_;

@@ -3,6 +3,9 @@
 namespace leasefs::metadata {
 namespace {
 
+// A command without a lease probes the server within 1.4 s while it waits for a reply.
+constexpr Duration kMaxCommandSilence = 3s;
+
 auto make_expired_error(ClientId client_id) {
   return make_error(ErrorCode::kExpired, "the lease of client {} has expired or was evicted",
                     client_id);
@@ -128,6 +131,33 @@ Result<const Layout*> Sessions::get_own_layout(const Caller& caller, LayoutId la
   RETURN_IF_ERROR(check_caller(caller));
   return make_error(ErrorCode::kBadStateid, "layout {} of client {} is unknown, closed or revoked",
                     layout_id, caller.client_id);
+}
+
+std::optional<std::string> Sessions::describe_waiting_request(const Caller& caller) const {
+  if (caller.client_id == 0) {
+    const Duration silence = term_.runtime.get_time() - caller.channel->get_last_receive_time();
+    if (!caller.channel->is_open() || silence > kMaxCommandSilence) return std::nullopt;
+    return fmt::format("{} from {}", caller.method_name, caller.channel->get_peer().address);
+  }
+  if (!lease_timers_.is_renewing(caller.client_id) || !check_caller(caller) ||
+      sessions_.at(caller.client_id).abandoned_request_ids.contains(caller.request_id)) {
+    return std::nullopt;
+  }
+  return fmt::format("{} of {}", caller.method_name,
+                     describe_client(term_.state.clients.at(caller.client_id)));
+}
+
+void Sessions::record_conflict(ClientId holder_id, const Caller& caller) {
+  if (lease_timers_.record_attempt(holder_id, caller.client_id)) {
+    evict_silent_holder(holder_id, caller);
+  }
+}
+
+void Sessions::evict_silent_holder(ClientId holder_id, const Caller& caller) {
+  if (lease_timers_.is_renewing(holder_id)) return;
+  if (auto request = describe_waiting_request(caller)) {
+    lease_timers_.end_lease_early(holder_id, std::move(*request));
+  }
 }
 
 rpc::ChannelPointer Sessions::find_channel(ClientId client_id) const {

@@ -12,6 +12,7 @@ namespace leasefs::metadata {
 struct Caller {
   rpc::ChannelPointer channel;
   pb::Credentials credentials;
+  std::string_view method_name;
   ClientId client_id = 0;   // 0 for a method that needs no CONNECT.
   uint64_t request_id = 0;  // 0 for a request that may be executed more than once.
   // Set if an earlier attempt succeeded. The handler then only builds the reply from this id.
@@ -37,9 +38,15 @@ struct ClientSession {
   uint64_t disconnect_next_id = 0;
 
   uint64_t completed_below = 0;
+  absl::btree_set<uint64_t> abandoned_request_ids;  // From the last RENEW.
   // Requests on `channel` without a journaled outcome: still running (nullopt), or failed.
   absl::btree_map<uint64_t, std::optional<Error>> attempts;
 };
+
+// Returns a description of the request that waits for something of client `holder_id`, or nullopt
+// if none does now. Only such a request takes a lease or a layout away early. Empty for background
+// work.
+using Requester = std::function<std::optional<std::string>(ClientId holder_id)>;
 
 class Sessions {
  public:
@@ -64,6 +71,18 @@ class Sessions {
   // Returns the layout if it belongs to the caller; else fails with kBadStateid.
   [[nodiscard]] Result<const Layout*> get_own_layout(const Caller& caller,
                                                      LayoutId layout_id) const;
+
+  // Returns nullopt unless the server hears from `caller`, and its program still waits.
+  [[nodiscard]] std::optional<std::string> describe_waiting_request(const Caller& caller) const;
+  // `caller` must outlive the result.
+  [[nodiscard]] Requester make_requester(const Caller& caller) const {
+    return [this, &caller](ClientId /*holder_id*/) { return describe_waiting_request(caller); };
+  }
+  // For a request that is repeated while `holder_id` has what it needs. Ends the lease of a silent
+  // holder once the attempts span one lease.
+  void record_conflict(ClientId holder_id, const Caller& caller);
+  // `caller` has waited one lease for `holder_id`, whose lease ends if it is silent.
+  void evict_silent_holder(ClientId holder_id, const Caller& caller);
 
   // Returns null if the client has no open channel.
   [[nodiscard]] rpc::ChannelPointer find_channel(ClientId client_id) const;

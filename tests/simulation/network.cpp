@@ -238,8 +238,13 @@ void SimulatedNetwork::route_packet(Packet packet) {
     blocked_packets_.push_back(std::move(packet));
     return;
   }
-  destination.post(
-      [this, packet = std::move(packet)]() mutable { receive_packet(std::move(packet)); });
+  if (destination.has_request_cost()) packet.frame.arrival_time = destination.get_time();
+  const bool has_priority = packet.source.get_remote().get_state().peer.role == rpc::Role::kServer;
+  Callback callback = [this, packet = std::move(packet)]() mutable {
+    receive_packet(std::move(packet));
+  };
+  if (has_priority) return destination.post(std::move(callback));
+  destination.post_input(std::move(callback));
 }
 
 BufferList split_payload(const rpc::Frame& frame) {

@@ -43,7 +43,10 @@ Simulator::Simulator(uint64_t seed) : random_(seed), previous_logger_(spdlog::de
 }
 
 Simulator::~Simulator() {
-  for (auto& node : nodes_) node->set_paused(false);
+  for (auto& node : nodes_) {
+    node->set_paused(false);
+    std::exchange(node->inputs_, {});
+  }
   // The destructor of a callback may add or cancel events.
   while (!events_.empty()) events_.extract(events_.begin());
   spdlog::set_default_logger(previous_logger_);
@@ -128,6 +131,7 @@ void Node::set_paused(bool is_paused) {
 
 void Node::crash() {
   set_paused(false);
+  const auto dropped_inputs = std::exchange(inputs_, {});
   std::vector<Callback> dropped_callbacks;
   auto& events = simulator_.events_;
   for (auto position = events.begin(); position != events.end();) {
@@ -161,6 +165,23 @@ uint64_t Node::generate_random() {
 
 void Node::post(Callback callback) {
   simulator_.add_event(this, 0s, std::move(callback));
+}
+
+void Node::post_input(Callback callback) {
+  if (inputs_.empty() && !has_request_cost()) return post(std::move(callback));
+  inputs_.push_back(std::move(callback));
+  if (inputs_.size() == 1) post([this] { run_next_input(); });
+}
+
+void Node::run_next_input() {
+  if (simulator_.now_ < busy_end_time_) {
+    simulator_.add_event(this, busy_end_time_ - simulator_.now_, [this] { run_next_input(); });
+    return;
+  }
+  Callback callback = std::move(inputs_.front());
+  inputs_.pop_front();
+  if (!inputs_.empty()) post([this] { run_next_input(); });
+  callback();
 }
 
 void Node::post_parallel(Callback work, Callback on_done) {
@@ -208,6 +229,10 @@ uint64_t Node::get_size_limit(const SizeLimit& limit) {
 }
 
 void Node::reach_fault_point(std::string_view name) {
+  if (name == "request_started") {
+    busy_end_time_ = std::max(busy_end_time_, simulator_.now_) + request_cost_;
+    return;
+  }
   if (simulator_.fault_point_observer_) simulator_.fault_point_observer_(*this, name);
 }
 

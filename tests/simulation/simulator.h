@@ -7,6 +7,7 @@
 #include <absl/container/btree_map.h>
 #include <spdlog/fwd.h>
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <stdexcept>
@@ -134,6 +135,12 @@ class Node : public Runtime {
   void set_clock_trusted(bool is_trusted) { is_clock_trusted_ = is_trusted; }
   // Later processes cannot tell that they have the clock of earlier ones.
   void count_reboot() { ++reboot_count_; }
+  // Each request of an active metadata server then occupies the processor for `cost`. As in a real
+  // process, timers, the journal and the frames of servers do not wait for it.
+  void set_request_cost(Duration cost) { request_cost_ = cost; }
+  [[nodiscard]] bool has_request_cost() const { return request_cost_ > 0s; }
+  // Like post(), but `callback` waits for the processor, behind the earlier ones.
+  void post_input(Callback callback);
   // Drops every pending callback and ends a pause. Destroy the objects of the process first.
   void crash();
 
@@ -145,7 +152,7 @@ class Node : public Runtime {
   [[nodiscard]] int64_t get_wall_time_ns() const override;
   uint64_t generate_random() override;
   void post(Callback callback) override;
-  void post_from_any_thread(Callback callback) override { post(std::move(callback)); }
+  void post_from_any_thread(Callback callback) override { post_input(std::move(callback)); }
   void post_parallel(Callback work, Callback on_done) override;
   void post_background(Callback work, Callback on_done) override;
   TimerId schedule_timer(Duration delay, Callback callback,
@@ -156,6 +163,8 @@ class Node : public Runtime {
 
  private:
   friend class Simulator;
+
+  void run_next_input();
 
   Simulator& simulator_;
   uint32_t index_;
@@ -169,6 +178,9 @@ class Node : public Runtime {
   uint64_t reboot_count_ = 0;
   bool is_paused_ = false;
   Simulator::EventQueue deferred_events_;
+  Duration request_cost_{};
+  SimulatedTime busy_end_time_{};
+  std::deque<Callback> inputs_;
 };
 
 }  // namespace leasefs::simulation

@@ -21,7 +21,11 @@ void SpaceGrantTable::add_stored_bytes(pb::LayoutCommit::Request& request) const
 void SpaceGrantTable::handle_recall(const pb::SpaceRecall::Request& recall) const {
   for (const LayoutId layout_id : recall.layout_ids()) {
     if (const auto found = grants_.find(layout_id); found != grants_.end()) {
-      found->second->handle_recall(recall.commit_round_time());
+      if (recall.needs_no_answer()) {
+        found->second->handle_shortage();
+      } else {
+        found->second->handle_recall(recall.commit_round_time());
+      }
     }
   }
 }

@@ -29,6 +29,8 @@ constexpr Duration kMaxBacklogWait = 10s;
 // That wait also ends if no byte becomes durable for this long, as when a server hangs.
 constexpr Duration kBacklogProgressTimeout = 2s;
 constexpr Duration kIdleInterval = 3s;
+// A delayed request is repeated this often even if no notification arrives.
+constexpr int kMinRetriesPerLease = 4;
 
 // A shard has its part of the bytes, and the whole descriptor.
 uint64_t compute_log_bytes(Striping striping, uint64_t length, uint64_t extent_count) {
@@ -189,7 +191,8 @@ SpaceGrant::SpaceGrant(Layout& layout, Callback send_batches,
       send_batches_(std::move(send_batches)),
       has_sent_batches_(std::move(has_sent_batches)),
       start_commit_(std::move(start_commit)),
-      request_mutex_(layout.get_runtime(), 1) {}
+      request_mutex_(layout.get_runtime(), 1),
+      retry_due_(layout.get_runtime()) {}
 
 SpaceGrant::~SpaceGrant() {
   if (is_limited_) layout_.get_lease()->get_space_grants().remove_grant(layout_.get_id());
@@ -249,7 +252,7 @@ Task<> SpaceGrant::wait_for_backlog() {
   Backoff backoff(runtime, 1ms, kMaxRetryDelay, kMaxBacklogWait);
   LocalTime progress_time = runtime.get_time();
   while (held_bytes > target_bytes && has_sent_batches_() && !has_unanswered_recall_ &&
-         layout_.get_status() && !backoff.has_timed_out() &&
+         !(is_recalled_ && is_return_due()) && layout_.get_status() && !backoff.has_timed_out() &&
          runtime.get_time() - progress_time < kBacklogProgressTimeout) {
     co_await sleep_for(runtime, backoff.get_next_delay());
     const uint64_t previous_bytes =
@@ -335,7 +338,8 @@ Task<Status> SpaceGrant::request_space(SpaceRequirement requirement, const Space
   const auto permit = co_await request_mutex_.acquire();
   Backoff backoff = layout_.create_backoff();
   while (!covers(requirement)) {
-    if (is_space_scarce_) co_await wait_for_backlog();
+    if (is_space_scarce_ && !backoff.has_started()) co_await wait_for_backlog();
+    is_recalled_ = false;
     pb::GetSpace::Request request = release_unused_space();
     *request.mutable_write_range() = encode_range(requirement.range);
     request.set_write_bytes(requirement.byte_count);
@@ -353,9 +357,69 @@ Task<Status> SpaceGrant::request_space(SpaceRequirement requirement, const Space
                            layout_.get_file_id(), reply.delay_reason());
     }
     send_batches_();
-    co_await sleep_for(layout_.get_runtime(), std::min(backoff.get_next_delay(), kMaxRetryDelay));
+    if (!backoff.has_started()) backoff.restart_timeout();
+    co_await wait_for_retry();
   }
   co_return Status();
+}
+
+Task<> SpaceGrant::wait_for_retry() {
+  Runtime& runtime = layout_.get_runtime();
+  const SpaceGrantTable& grants = layout_.get_lease()->get_space_grants();
+  const uint64_t term = grants.get_term();
+  const Duration timeout = layout_.get_lease()->get_duration() / kMinRetriesPerLease;
+  Backoff backoff(runtime, 1ms, kMaxRetryDelay, timeout);
+  while (!is_retry_due_) {
+    co_await retry_due_.wait(backoff.get_next_delay());
+    if (backoff.has_timed_out() || !layout_.get_status() || grants.get_term() != term ||
+        is_return_due()) {
+      break;
+    }
+  }
+}
+
+uint64_t SpaceGrant::get_returnable_bytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [stripe, space] : stripes_) {
+    byte_count += subtract_saturating(space.extra_bytes, space.held_bytes);
+  }
+  return byte_count;
+}
+
+// Each such request at least halves the charge, so a grant causes only a few of them.
+bool SpaceGrant::is_return_due() const {
+  if (base_bytes_ > 0 || is_release_unconfirmed_) return true;
+  const uint64_t held_bytes = sum_stripe_bytes(&StripeSpace::held_bytes);
+  return get_returnable_bytes() >= (held_bytes == 0 ? 1 : std::max(held_bytes, kMinManagedBytes));
+}
+
+void SpaceGrant::handle_shortage() {
+  if (!layout_.get_status()) return;
+  layout_.revoke_authorization();
+  send_batches_();
+  is_recalled_ = is_retry_due_ = true;
+  retry_due_.notify_all();
+  if (recall_scope_.get_task_count() == 0) recall_scope_.spawn(return_recalled_space());
+}
+
+Task<> SpaceGrant::return_recalled_space() {
+  Runtime& runtime = layout_.get_runtime();
+  Backoff backoff(runtime, 1ms, kMaxRetryDelay);
+  uint64_t held_bytes = 0;
+  LocalTime progress_time = runtime.get_time();
+  while (is_recalled_ && layout_.get_status() &&
+         (is_return_due() || sum_stripe_bytes(&StripeSpace::extra_bytes) > 0)) {
+    if (const uint64_t count = sum_stripe_bytes(&StripeSpace::held_bytes); count != held_bytes) {
+      held_bytes = count;
+      progress_time = runtime.get_time();
+    }
+    const bool is_stalled = runtime.get_time() - progress_time >= kBacklogProgressTimeout;
+    if (request_mutex_.can_acquire(1) &&
+        (is_return_due() || (is_stalled && get_returnable_bytes() > 0))) {
+      co_await return_unused_space();
+    }
+    co_await sleep_for(runtime, backoff.get_next_delay());
+  }
 }
 
 // With too little room, the metadata server grants the same fraction of each stripe's desired
@@ -385,7 +449,8 @@ pb::GetSpace::Request SpaceGrant::release_unused_space() {
   layout_.revoke_authorization();
   unreported_stored_bytes_ = get_max_stored_bytes();
   base_bytes_ = 0;
-  has_unanswered_recall_ = false;
+  has_unanswered_recall_ = is_retry_due_ = false;
+  is_release_unconfirmed_ = true;
   pb::GetSpace::Request request;
   request.set_sequence(++sequence_);
   request.set_commit_round_time(finished_round_time_);
@@ -403,6 +468,7 @@ Task<Result<pb::GetSpace::Reply>> SpaceGrant::send_request(pb::GetSpace::Request
   if (reply || has_error(reply, ErrorCode::kNoSpace) ||
       has_error(reply, ErrorCode::kQuotaExceeded)) {
     unreported_stored_bytes_ = 0;
+    is_release_unconfirmed_ = false;
   }
   if (reply && reply->has_grant()) apply_grant(reply->grant());
   co_return reply;
@@ -417,7 +483,8 @@ void SpaceGrant::handle_recall(ClusterTime commit_round_time) {
     return start_commit_([this] { handle_recall(finished_round_time_ = started_round_time_); });
   }
   send_batches_();
-  has_unanswered_recall_ = true;
+  has_unanswered_recall_ = is_retry_due_ = true;
+  retry_due_.notify_all();
   // A running request has returned the space, or is about to; otherwise the recall is repeated.
   if (request_mutex_.can_acquire(1)) scope_.spawn(return_unused_space());
 }

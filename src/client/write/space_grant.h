@@ -106,6 +106,9 @@ class SpaceGrant {
                              const WriteStreamSet& streams);
   // Returns the unused part in the background; after a commit, if the round is a new one.
   void handle_recall(ClusterTime commit_round_time);
+  // Until the next request of a write call, returns the space as it becomes unused or durable. A
+  // call that waits for space asks again.
+  void handle_shortage();
 
   QuotaAllowance& get_quota() { return quota_; }
   [[nodiscard]] uint64_t compute_quota_bytes(const SpaceRequirement& requirement) const;
@@ -128,6 +131,13 @@ class SpaceGrant {
   pb::GetSpace::Request release_unused_space();
   Task<Result<pb::GetSpace::Reply>> send_request(pb::GetSpace::Request request);
   Task<> return_unused_space();
+  // What a GETSPACE would return now, except for base_bytes_.
+  [[nodiscard]] uint64_t get_returnable_bytes() const;
+  // True if that is worth a request.
+  [[nodiscard]] bool is_return_due() const;
+  Task<> return_recalled_space();
+  // Returns when a delayed request has a new chance, or has something to return.
+  Task<> wait_for_retry();
   // Runs while the grant is large. The metadata server charges stored bytes twice until it is told.
   Task<> return_idle_space();
   // Returns once half of the held bytes are durable, so that the next request can take their space.
@@ -145,7 +155,11 @@ class SpaceGrant {
   ClusterTime finished_round_time_ = 0;
   bool is_limited_ = false;
   bool is_space_scarce_ = false;  // The last request of a write call got less than it desired.
+  // These three are since the last request.
   bool has_unanswered_recall_ = false;
+  bool is_retry_due_ = false;
+  bool is_release_unconfirmed_ = false;
+  bool is_recalled_ = false;  // See handle_shortage().
   uint64_t base_bytes_ = 0;
   std::map<uint32_t, StripeSpace> stripes_;
   uint64_t unreported_stored_bytes_ = 0;  // Of the grants before the current one.
@@ -153,7 +167,9 @@ class SpaceGrant {
   uint64_t max_predicted_bytes_ = kMaxPredictedBytes;  // For each descriptor.
   QuotaAllowance quota_;
   Semaphore request_mutex_;
+  Condition retry_due_;
   TaskScope scope_;
+  TaskScope recall_scope_;
   TaskScope idle_scope_;
 };
 

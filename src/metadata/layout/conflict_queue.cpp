@@ -150,7 +150,10 @@ Task<bool> ConflictQueue::Claim::try_acquire(AccessRequest access) {
                                                   conflict_queue_.term_.get_ticket_horizon()};
   }
   if (!recalls.empty()) {
-    co_await conflict_queue_.recalls_.wait_until_finished(recalls);
+    has_given_up_ = !co_await conflict_queue_.recalls_.wait_until_finished(
+        recalls, requester_, [this] { leave_queue(); });
+    if (has_given_up_) co_return false;
+    enter_queue(access);
     recalled_count_ += recalls.size();
     for (const auto& recall : recalls) revoked_count_ += recall->has_revoked ? 1 : 0;
     if (conflict_queue_.queues_.at(access.file_id).all.size() > kResumptionGroupSize) {

@@ -48,8 +48,11 @@ class ConflictQueue {
   // it wait until it is destroyed.
   class Claim {
    public:
-    explicit Claim(ConflictQueue& conflict_queue)
-        : conflict_queue_(conflict_queue), sequence_(++conflict_queue.last_sequence_) {}
+    // While `requester` does not wait, the claim leaves the queue.
+    explicit Claim(ConflictQueue& conflict_queue, Requester requester = {})
+        : conflict_queue_(conflict_queue),
+          requester_(std::move(requester)),
+          sequence_(++conflict_queue.last_sequence_) {}
     Claim(const Claim&) = delete;
     ~Claim() { leave_queue(); }
 
@@ -62,6 +65,8 @@ class ConflictQueue {
     // True if the acquired grant makes its layout the file's only writer.
     [[nodiscard]] bool confers_only_writer() const;
 
+    // True if the claim is background work, for which a holder has not complied within one lease.
+    [[nodiscard]] bool has_given_up() const { return has_given_up_; }
     [[nodiscard]] uint64_t get_recalled_count() const { return recalled_count_; }
     [[nodiscard]] uint64_t get_revoked_count() const { return revoked_count_; }
 
@@ -74,9 +79,11 @@ class ConflictQueue {
     Task<bool> try_fence(const File& file);
 
     ConflictQueue& conflict_queue_;
+    const Requester requester_;
     const uint64_t sequence_;
     std::optional<AccessRequest> access_;
     bool is_past_predecessors_ = false;  // For `access_`.
+    bool has_given_up_ = false;
     uint64_t recalled_count_ = 0;
     uint64_t revoked_count_ = 0;
   };

@@ -13,7 +13,7 @@ Task<Result<bool>> ExecutableGuard::try_admit(const File& file, Access access) {
   const Layout* conflict = find_conflict(file, access);
   if (conflict == nullptr) co_return true;
   // An execution only reads, and so evicts nobody.
-  if (access == Access::kWrite) timers_.record_conflict(conflict->client_id);
+  if (access == Access::kWrite) sessions_.record_conflict(conflict->client_id, caller_);
   const LocalTime now = term_.runtime.get_time();
   if (!deadline_) deadline_ = now + kReleaseTimeout;
   if (now >= *deadline_) {
@@ -30,7 +30,8 @@ const Layout* ExecutableGuard::find_conflict(const File& file, Access access) co
   if ((is_write ? file.execution_count : file.open_transaction_count) == 0) return nullptr;
   for (const LayoutId layout_id : file.layout_ids) {
     const Layout& layout = term_.state.layouts.at(layout_id);
-    if (layout.client_id != client_id_ && (is_write ? layout.is_executing : layout.may_write)) {
+    if (layout.client_id != caller_.client_id &&
+        (is_write ? layout.is_executing : layout.may_write)) {
       return &layout;
     }
   }

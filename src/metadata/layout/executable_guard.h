@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "metadata/layout/lease_timers.h"
+#include "metadata/sessions.h"
 
 namespace leasefs::metadata {
 
@@ -13,8 +13,8 @@ class ExecutableGuard {
  public:
   enum class Access { kWrite, kExecute };
 
-  ExecutableGuard(Term& term, LeaseTimers& timers, ClientId client_id)
-      : term_(term), timers_(timers), client_id_(client_id) {}
+  ExecutableGuard(Term& term, Sessions& sessions, const Caller& caller)
+      : term_(term), sessions_(sessions), caller_(caller) {}
 
   // Returns true, without suspending, if no other client's handle conflicts with `access`.
   // Otherwise waits briefly and returns false, and the caller must look up the file again. Fails
@@ -25,8 +25,8 @@ class ExecutableGuard {
   [[nodiscard]] const Layout* find_conflict(const File& file, Access access) const;
 
   Term& term_;
-  LeaseTimers& timers_;
-  ClientId client_id_;
+  Sessions& sessions_;
+  const Caller& caller_;
   std::optional<LocalTime> deadline_;
 };
 

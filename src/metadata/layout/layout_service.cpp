@@ -133,8 +133,8 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
   const bool follow_symlink = request.location().follow_symlink() && !request.must_create();
   const auto resolve =
       request.create() || request.must_create() ? resolve_path : resolve_existing_path;
-  ConflictQueue::Claim claim(conflict_queue_);
-  ExecutableGuard guard(term_, sessions_.get_lease_timers(), caller.client_id);
+  ConflictQueue::Claim claim(conflict_queue_, sessions_.make_requester(caller));
+  ExecutableGuard guard(term_, sessions_, caller);
   bool needs_flush = request.truncate();
   bool is_rewrite_checked = false;
   OpenPacer::Admission admission(open_pacer_, caller.client_id);
@@ -178,8 +178,7 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
       if (!is_admitted) continue;
     }
     if (std::exchange(needs_flush, false) &&
-        co_await conflict_queue_.get_recalls().flush_writers_without_segments(*file,
-                                                                              caller.client_id)) {
+        co_await conflict_queue_.get_recalls().flush_writers_without_segments(*file, caller)) {
       continue;
     }
 
@@ -342,8 +341,14 @@ Task<Status> LayoutService::grant_segment(const Caller& caller,
     }
   }
   journal_soft_layout(term_, request.layout_id());
-  ConflictQueue::Claim claim(conflict_queue_);
+  ConflictQueue::Claim claim(
+      conflict_queue_, request.is_optional() ? Requester() : sessions_.make_requester(caller));
   while (true) {
+    if (claim.has_given_up()) {
+      co_return make_error(ErrorCode::kWouldBlock,
+                           "another client has not returned [{}, {}) within one lease",
+                           required.offset, required.end);
+    }
     CO_RETURN_IF_ERROR(sessions_.check_caller(caller));
     CO_ASSIGN_OR_RETURN(const Layout* layout,
                         sessions_.get_own_layout(caller, request.layout_id()));

@@ -1,17 +1,14 @@
 #include "metadata/layout/lease_service.h"
 
-#include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "metadata/layout/soft_layout_service.h"
-#include "metadata/servers/handover_policy.h"
 
 namespace leasefs::metadata {
 namespace {
 
-constexpr Duration kExpiryCheckInterval = 100ms;
 constexpr Duration kOutcomeRetention = 10min;
 // Bounds the layouts that one check removes, so that the expiry of a whole job does not delay the
 // journal past the leader lease. A client costs about as much as kRemovalsPerClient layouts.
@@ -19,21 +16,17 @@ constexpr size_t kMaxRemovalsPerInterval = 20'000;
 constexpr size_t kRemovalsPerClient = 16;
 constexpr size_t kMaxClientNameLength = 255;
 
-std::string describe_client(const Client& client) {
-  return fmt::format("client {} (\"{}\")", client.identity.client_id(),
-                     absl::CEscape(client.identity.name()));
-}
-
 }  // namespace
 
 LeaseService::LeaseService(Term& term, Sessions& sessions, Grace& grace, Recalls& recalls,
-                           LayoutEncoder& encoder, const DataServers& servers)
+                           LayoutEncoder& encoder, DataServers& servers, RequestQueue& requests)
     : term_(term),
       sessions_(sessions),
       grace_(grace),
       recalls_(recalls),
       encoder_(encoder),
-      servers_(servers) {
+      servers_(servers),
+      requests_(requests) {
   for (const auto& [client_id, client] : term.state.clients) {
     sessions.get_sessions().try_emplace(client_id);
     if (client.identity.is_expired()) timers_.record_lease_end(client_id, kOutcomeRetention);
@@ -109,7 +102,11 @@ Status LeaseService::bind_channel(ClientId client_id, const rpc::ChannelPointer&
 }
 
 Result<pb::Renew::Reply> LeaseService::renew_lease(const Caller& caller,
-                                                   const pb::Renew::Request& /*request*/) {
+                                                   const pb::Renew::Request& request) {
+  const auto& abandoned_ids = request.abandoned_request_ids();
+  sessions_.get_sessions().at(caller.client_id).abandoned_request_ids = {
+      abandoned_ids.begin(),
+      abandoned_ids.begin() + std::min<size_t>(abandoned_ids.size(), Sessions::kMaxOutcomeCount)};
   pb::Renew::Reply reply;
   extend_lease(term_.state.clients.at(caller.client_id), *reply.mutable_lease());
   return reply;
@@ -192,19 +189,11 @@ void LeaseService::remove_client(ClientId client_id) {
 
 Task<> LeaseService::expire_leases() {
   while (true) {
-    const LocalTime start_time = term_.runtime.get_time();
-    co_await sleep_for(term_.runtime, kExpiryCheckInterval);
+    co_await sleep_for(term_.runtime, LeaseTimers::kCheckInterval);
     co_await term_.wait_until_durable();
-    const Duration elapsed = term_.runtime.get_time() - start_time;
     // What keeps most data servers from this server probably keeps clients from it too.
-    timers_.set_general_outage(are_most_servers_silent(term_, servers_));
-    if (timers_.is_general_outage()) {
-      timers_.exclude_time(elapsed);
-      continue;
-    }
-    // Clients could not renew while this process or the journal was stalled.
-    const Duration stall = elapsed - kExpiryCheckInterval;
-    if (stall > term_.options.lease / 8) timers_.exclude_time(stall);
+    timers_.advance_clocks(servers_.get_failure_detector().is_general_outage(),
+                           requests_.take_max_delay());
     check_silent_clients();
   }
 }
@@ -221,12 +210,15 @@ void LeaseService::check_silent_clients() {
     if (removed_count >= kMaxRemovalsPerInterval) return;
     const Client& client = term_.state.clients.at(client_id);
     const bool is_overdue = timers_.is_overdue(client_id);
-    if (!is_overdue && client.is_silent()) continue;
+    if (!is_overdue && (client.is_silent() || client.identity.is_expired())) continue;
     removed_count += kRemovalsPerClient + count_layouts(term_, client);
     if (client.identity.is_expired()) {
       remove_client(client_id);
     } else if (is_overdue) {
-      spdlog::info("the lease of {} has expired", describe_client(client));
+      const std::string& request = timers_.get_conflicting_request(client_id);
+      spdlog::info("the lease of {} has expired: {}", describe_client(client),
+                   request.empty() ? "eviction_timeout has passed"
+                                   : fmt::format("{} has waited one lease for it", request));
       term_.metrics.expired_leases.Increment();
       end_lease(client, "the lease expired", /*have_tickets_expired=*/true);
     } else {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "metadata/layout/layout_encoder.h"
+#include "metadata/request_queue.h"
 #include "metadata/servers/data_servers.h"
 #include "protocol/layout.pb.h"
 
@@ -12,7 +13,7 @@ class LeaseService {
   static constexpr size_t kMaxClientCount = 262'144;
 
   LeaseService(Term& term, Sessions& sessions, Grace& grace, Recalls& recalls,
-               LayoutEncoder& encoder, const DataServers& servers);
+               LayoutEncoder& encoder, DataServers& servers, RequestQueue& requests);
 
   Result<pb::Connect::Reply> connect_client(const Caller& caller,
                                             const pb::Connect::Request& request);
@@ -45,7 +46,8 @@ class LeaseService {
   Grace& grace_;
   Recalls& recalls_;
   LayoutEncoder& encoder_;
-  const DataServers& servers_;
+  DataServers& servers_;
+  RequestQueue& requests_;
   TaskScope scope_;
 };
 

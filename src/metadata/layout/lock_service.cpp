@@ -121,10 +121,10 @@ const Lock* LockService::find_conflict(FileId file_id, const Lock& lock) const {
   return table == nullptr ? nullptr : table->find_conflict(lock);
 }
 
-void LockService::record_conflicts(FileId file_id, const Lock& lock) {
+void LockService::record_conflicts(const Caller& caller, FileId file_id, const Lock& lock) {
   uint64_t remaining_count = term_.runtime.get_size_limit(kRecordedConflictCount);
   term_.state.locks.at(file_id).visit_conflicts(lock, [&](const Lock& held) {
-    sessions_.get_lease_timers().record_conflict(held.client_id);
+    sessions_.record_conflict(held.client_id, caller);
     return --remaining_count > 0;
   });
 }
@@ -137,7 +137,7 @@ Task<Result<std::optional<Lock>>> LockService::wait_until_free(const Caller& cal
     CO_RETURN_IF_ERROR(check_request(caller, file_id, lock));
     const Lock* conflict = find_conflict(file_id, lock);
     if (conflict == nullptr) co_return std::nullopt;
-    if (mode != WaitMode::kTest) record_conflicts(file_id, lock);
+    if (mode != WaitMode::kTest) record_conflicts(caller, file_id, lock);
     const Duration limit = mode == WaitMode::kWait ? kWaitTimeout
                            : conflict->is_closing  ? kClosingLockTimeout
                                                    : 0s;

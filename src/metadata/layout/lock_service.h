@@ -34,7 +34,7 @@ class LockService {
   [[nodiscard]] const File* find_open_file(const Caller& caller, FileId file_id) const;
   [[nodiscard]] const Lock* find_conflict(FileId file_id, const Lock& lock) const;
   // Tells LeaseTimers of the holders of the first locks that conflict with `lock`.
-  void record_conflicts(FileId file_id, const Lock& lock);
+  void record_conflicts(const Caller& caller, FileId file_id, const Lock& lock);
   // Returns the lock that still conflicts at the timeout, if any. Enters `waiter` into the queue if
   // it has to wait.
   Task<Result<std::optional<Lock>>> wait_until_free(const Caller& caller, FileId file_id, Lock lock,

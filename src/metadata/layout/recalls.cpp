@@ -14,6 +14,8 @@ constexpr Duration kCallbackTimeout = 2s;
 constexpr Duration kFirstRetryDelay = 1ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 constexpr int kRedundancyChecksPerLease = 4;
+// Bounds the checks of a recall while the counted time stands still just before its deadline.
+constexpr Duration kDeadlineSlack = 20ms;
 // Without a limit, N ranks that open with O_TRUNC would cause N * N / 2 flushes.
 constexpr size_t kMaxFlushedWriterCount = 16;
 
@@ -54,14 +56,14 @@ Recalls::RecallPointer Recalls::start_recall(const Layout& layout, const RecallS
       Recall{.layout_id = layout.id,
              .scope = scope,
              .seqid = get_seqid(layout, term_.state.files.at(layout.file_id)),
-             .deadline = term_.get_ticket_horizon()});
+             .deadline = timers_.make_deadline()});
   running.push_back(recall);
   scope_.spawn(enforce_deadline(recall));
   scope_.spawn(deliver_callback(recall, sessions_.find_channel(layout.client_id)));
   return recall;
 }
 
-Task<bool> Recalls::flush_writers_without_segments(const File& file, ClientId caller_id) {
+Task<bool> Recalls::flush_writers_without_segments(const File& file, const Caller& caller) {
   // Clients renew after a quarter of a lease.
   const ClusterTime min_expiry = term_.get_time() + (term_.options.lease * 2 / 3).count();
   const bool flushes_all = file.size > 0 && file.open_transaction_count <= kMaxFlushedWriterCount;
@@ -69,21 +71,29 @@ Task<bool> Recalls::flush_writers_without_segments(const File& file, ClientId ca
   for (const LayoutId layout_id : file.layout_ids) {
     const Layout& layout = term_.state.layouts.at(layout_id);
     // The truncate recalls a layout with a writable segment.
-    if (!layout.may_write || layout.is_writer() || layout.client_id == caller_id) continue;
+    if (!layout.may_write || layout.is_writer() || layout.client_id == caller.client_id) continue;
     if (flushes_all || !sessions_.find_channel(layout.client_id) ||
         sessions_.get_session(layout.client_id).ticket_expiry < min_expiry) {
       flushes.push_back(start_recall(layout, {.range = kWholeFile, .is_flush = true}));
     }
   }
   if (flushes.empty()) co_return false;
-  co_await wait_until_finished(std::move(flushes));
+  co_await wait_until_finished(std::move(flushes), sessions_.make_requester(caller));
   co_return true;
 }
 
-Task<> Recalls::wait_until_finished(std::vector<RecallPointer> recalls) {
+Task<bool> Recalls::wait_until_finished(std::vector<RecallPointer> recalls, Requester requester,
+                                        std::function<void()> on_absence) {
+  const auto wait = std::make_shared<RecallWait>(
+      RecallWait{std::move(requester), std::move(on_absence), timers_.make_deadline()});
+  for (const RecallPointer& recall : recalls) recall->waits.push_back(wait);
   for (const RecallPointer& recall : recalls) {
-    while (!recall->is_finished) co_await finished_.wait(recall->layout_id);
+    while (!recall->is_finished) {
+      if (wait->has_given_up) co_return false;
+      co_await finished_.wait(recall->layout_id);
+    }
   }
+  co_return true;
 }
 
 void Recalls::resend_callbacks(const Client& client) {
@@ -103,7 +113,13 @@ uint64_t Recalls::get_seqid(const Layout& layout, const File& file) const {
 
 ClusterTime Recalls::limit_ticket_expiry(LayoutId layout_id, ClusterTime expiry) const {
   const auto* running = find_value(running_recalls_, layout_id);
-  return running == nullptr ? expiry : std::min(expiry, running->front()->deadline);
+  if (running == nullptr) return expiry;
+  for (const auto& recall : *running) {
+    // The order of the two readings makes the sum a lower bound.
+    const ClusterTime now = term_.get_time();
+    expiry = std::min(expiry, now + timers_.get_time_until(recall->deadline).count());
+  }
+  return expiry;
 }
 
 void Recalls::handle_effects(const Effects& effects) {
@@ -164,35 +180,67 @@ void Recalls::extend_deadlines_if_degraded(LayoutId layout_id) {
   extend_deadlines(layout_id);
 }
 
-// All deadlines move together, because the first one limits the layout's tickets.
 void Recalls::extend_deadlines(LayoutId layout_id) {
   const auto* running = find_value(running_recalls_, layout_id);
   if (running == nullptr) return;
-  const ClusterTime deadline = term_.get_ticket_horizon();
-  for (const auto& recall : *running) recall->deadline = deadline;
+  const int64_t deadline = timers_.make_deadline();
+  for (const auto& recall : *running) recall->deadline = std::max(recall->deadline, deadline);
+}
+
+std::shared_ptr<RecallWait> Recalls::update_waits(Recall& recall) {
+  const ClientId holder_id = term_.state.layouts.at(recall.layout_id).client_id;
+  std::erase_if(recall.waits, [](const auto& wait) { return wait.expired(); });
+  std::shared_ptr<RecallWait> first_wait;
+  for (const auto& reference : recall.waits) {
+    const std::shared_ptr<RecallWait> wait = reference.lock();
+    if (wait->has_given_up) {
+      finished_.notify_key(recall.layout_id);
+    } else if (wait->requester && !wait->requester(holder_id)) {
+      wait->deadline = timers_.make_deadline();
+      if (wait->on_absence) wait->on_absence();
+    } else if (!first_wait || wait->deadline < first_wait->deadline) {
+      first_wait = wait;
+    }
+  }
+  recall.deadline =
+      std::max(recall.deadline, first_wait ? first_wait->deadline : timers_.make_deadline());
+  return first_wait;
 }
 
 Task<> Recalls::enforce_deadline(std::shared_ptr<Recall> recall) {
-  LeaseTimers& timers = sessions_.get_lease_timers();
-  while (!recall->is_finished) {
-    timers.record_conflict(term_.state.layouts.at(recall->layout_id).client_id);
-    if (timers.is_general_outage()) extend_deadlines(recall->layout_id);
-    if (term_.get_time() > recall->deadline) break;
+  while (true) {
+    const Duration delay = std::max<Duration>(timers_.get_time_until(recall->deadline), 0s);
     co_await finished_.wait(recall->layout_id,
-                            std::min<Duration>(term_.get_time_until(recall->deadline) + 1ms,
+                            std::min<Duration>(delay + kDeadlineSlack,
                                                term_.options.lease / kRedundancyChecksPerLease));
-    if (!recall->is_finished) extend_deadlines_if_degraded(recall->layout_id);
+    if (recall->is_finished) co_return;
+    extend_deadlines_if_degraded(recall->layout_id);
+    std::shared_ptr<RecallWait> wait = update_waits(*recall);
+    // As after a failover, the holder may still return what nobody waits for.
+    if (recall->waits.empty()) co_return finish_recall(*recall);
+    if (!wait || timers_.get_time_until(recall->deadline) >= 0s) continue;
+    if (!wait->requester) {
+      wait->has_given_up = true;
+      update_waits(*recall);
+    } else if (const auto request =
+                   wait->requester(term_.state.layouts.at(recall->layout_id).client_id)) {
+      wait.reset();
+      co_return co_await revoke_layout(*recall, *request);
+    }
   }
-  if (recall->is_finished) co_return;
+}
 
-  const Layout& layout = term_.state.layouts.at(recall->layout_id);
+Task<> Recalls::revoke_layout(Recall& recall, const std::string& request) {
+  const Layout& layout = term_.state.layouts.at(recall.layout_id);
   const ClientId client_id = layout.client_id;
   const uint64_t epoch = term_.state.files.at(layout.file_id).placement.epoch;
-  report_lost_transactions(term_, {layout.id},
-                           recall->scope.is_flush ? "revoked: no answer to a flush within one lease"
-                                                  : "revoked: not returned within one lease");
+  report_lost_transactions(
+      term_, {layout.id},
+      fmt::format("revoked: {} within one lease, for {}",
+                  recall.scope.is_flush ? "no answer to a flush" : "not returned", request));
   term_.metrics.revocations.Increment();
-  recall->has_revoked = true;
+  recall.has_revoked = true;
+  timers_.end_lease_early(client_id, request);
   stored::Record record;
   stored::RemoveLayout& removal = *record.add_mutations()->mutable_remove_layout();
   removal.set_layout_id(layout.id);
@@ -201,7 +249,7 @@ Task<> Recalls::enforce_deadline(std::shared_ptr<Recall> recall) {
   removal.set_abort_time(get_abort_time(term_, term_.state.clients.at(client_id)));
   removal.set_includes_writers_without_segments(true);
   term_.write_record(std::move(record));
-  co_await announce_change({{client_id, recall->layout_id}}, epoch);
+  co_await announce_change({{client_id, recall.layout_id}}, epoch);
 }
 
 Task<> Recalls::deliver_callback(std::shared_ptr<Recall> recall, rpc::ChannelPointer channel) {

@@ -19,11 +19,21 @@ struct RecallScope {
   bool operator==(const RecallScope&) const = default;
 };
 
+// The wait of one request, or of background work, for its recalls.
+struct RecallWait {
+  Requester requester;
+  // Runs when a recall finds that the requester does not wait, which it may do again later.
+  std::function<void()> on_absence;
+  int64_t deadline = 0;  // One lease after its start or the last absence; see LeaseTimers.
+  bool has_given_up = false;
+};
+
 struct Recall {
   LayoutId layout_id = 0;
   RecallScope scope;
   uint64_t seqid = 0;
-  ClusterTime deadline = 0;
+  int64_t deadline = 0;  // In the counted time of LeaseTimers. It never decreases.
+  std::vector<std::weak_ptr<RecallWait>> waits;
   bool is_finished = false;
   bool has_revoked = false;
   bool is_aborted = false;  // The layout ended without a commit of its last writes.
@@ -31,20 +41,21 @@ struct Recall {
 
 class Recalls {
  public:
-  using RecallPointer = std::shared_ptr<const Recall>;
+  using RecallPointer = std::shared_ptr<Recall>;
 
   Recalls(Term& term, Sessions& sessions, const DataServers& servers);
 
-  // Starts a recall, or joins a running one with the same scope. The layout is revoked if it has
-  // not complied after one lease in which its file had the replicas for a commit, there was no
-  // general outage, and its holder reported no pending commit. If the holder has not renewed
-  // meanwhile, its lease ends too.
+  // Starts a recall, or joins a running one with the same scope. Await wait_until_finished() next.
   RecallPointer start_recall(const Layout& layout, const RecallScope& scope);
-  Task<> wait_until_finished(std::vector<RecallPointer> recalls);
+  // A layout is revoked once `requester` has waited one lease for it, in which its file had the
+  // replicas for a commit and its holder reported no pending commit. If the holder is silent, its
+  // lease ends too. Background work gives up instead, and gets false.
+  Task<bool> wait_until_finished(std::vector<RecallPointer> recalls, Requester requester,
+                                 std::function<void()> on_absence = {});
   // Precedes a truncate to 0, which ends only the unreported losses of earlier aborts. Flushes the
-  // writers of clients other than `caller_id`; of many or of an empty file, only those that are
+  // writers of clients other than the caller; of many or of an empty file, only those that are
   // disconnected or have missed a renewal. Returns false, without suspending, if there are none.
-  Task<bool> flush_writers_without_segments(const File& file, ClientId caller_id);
+  Task<bool> flush_writers_without_segments(const File& file, const Caller& caller);
   // Gives the layout's running recalls and flushes one lease from now.
   void extend_deadlines(LayoutId layout_id);
   // Repeats the callbacks of a client that has a new channel.
@@ -53,6 +64,7 @@ class Recalls {
   void announce_epoch(const Effects::NewEpoch& change);
 
   ViewLeases& get_view_leases() { return view_leases_; }
+  [[nodiscard]] bool is_renewing(ClientId id) const { return timers_.is_renewing(id); }
 
   // Increases with each grant, return, recall and epoch change in this term.
   [[nodiscard]] uint64_t get_seqid(const Layout& layout, const File& file) const;
@@ -65,12 +77,16 @@ class Recalls {
   void finish_recall(Recall& recall);
   void finish_complied_recalls(LayoutId layout_id);
   void extend_deadlines_if_degraded(LayoutId layout_id);
+  // Moves the deadline to that of the earliest wait, and returns that wait; null if none goes on.
+  std::shared_ptr<RecallWait> update_waits(Recall& recall);
   Task<> enforce_deadline(std::shared_ptr<Recall> recall);
+  Task<> revoke_layout(Recall& recall, const std::string& request);
   Task<> deliver_callback(std::shared_ptr<Recall> recall, rpc::ChannelPointer channel);
   Task<> announce_change(std::vector<std::pair<ClientId, LayoutId>> holders, uint64_t epoch);
 
   Term& term_;
   Sessions& sessions_;
+  LeaseTimers& timers_ = sessions_.get_lease_timers();
   const DataServers& servers_;
   ViewLeases view_leases_{term_, sessions_};
   absl::flat_hash_map<LayoutId, uint64_t> change_counts_;  // Absent: 0.

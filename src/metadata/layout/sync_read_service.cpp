@@ -19,12 +19,24 @@ Task<Result<pb::SyncRead::Reply>> SyncReadService::synchronize_read(
     }
     if (round->only_reader_id != layout->id) round->only_reader_id = 0;
     round->range = round->range.get_hull(range);
+    round->callers.push_back(&caller);
     auto finished = round->finished.wait();
     if (is_idle) scope_.spawn(run_rounds(file.id));
     co_await finished;
   }
   co_return encoder_.make_layout_reply<pb::SyncRead::Reply>(caller, request.layout_id(),
                                                             request.known_epoch());
+}
+
+std::optional<std::string> SyncReadService::describe_waiting_reader(FileId file_id,
+                                                                    const Round& round) const {
+  for (const Round* waiting : {&round, static_cast<const Round*>(next_rounds_.at(file_id).get())}) {
+    if (waiting == nullptr) continue;
+    for (const Caller* caller : waiting->callers) {
+      if (auto request = sessions_.describe_waiting_request(*caller)) return request;
+    }
+  }
+  return std::nullopt;
 }
 
 Task<> SyncReadService::run_rounds(FileId file_id) {
@@ -40,7 +52,9 @@ Task<> SyncReadService::run_rounds(FileId file_id) {
         }
       }
     }
-    co_await recalls_.wait_until_finished(std::move(flushes));
+    co_await recalls_.wait_until_finished(std::move(flushes), [&](ClientId /*holder_id*/) {
+      return describe_waiting_reader(file_id, *round);
+    });
     round->finished.notify_all();
   }
   next_rounds_.erase(file_id);

@@ -20,10 +20,14 @@ class SyncReadService {
     explicit Round(Runtime& runtime) : finished(runtime) {}
 
     ByteRange range;
-    LayoutId only_reader_id = 0;  // Needs no flush; 0 if the round has several layouts.
+    LayoutId only_reader_id = 0;         // Needs no flush; 0 if the round has several layouts.
+    std::vector<const Caller*> callers;  // They await `finished`.
     Condition finished;
   };
 
+  // The readers of the next round wait for `round` too.
+  [[nodiscard]] std::optional<std::string> describe_waiting_reader(FileId file_id,
+                                                                   const Round& round) const;
   Task<> run_rounds(FileId file_id);
 
   Term& term_;

@@ -166,6 +166,10 @@ Task<Result<pb::ContinueMigration::Reply>> MigrationService::continue_migration(
       continue;
     }
     if (!claim) claim = std::make_unique<ConflictQueue::Claim>(conflict_queue_);
+    if (claim->has_given_up()) {
+      reply.set_delay_reason("a client writes it and does not answer");
+      co_return reply;
+    }
     if (!co_await claim->try_acquire(make_write_recall(source->id))) continue;
     if (source->change_count != request.change_count()) {
       reply.set_delay_reason("it keeps changing");

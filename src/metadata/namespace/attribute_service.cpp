@@ -140,8 +140,8 @@ Task<Result<pb::SetAttributes::Reply>> AttributeService::set_attributes(
 
 Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
                                                         const pb::SetAttributes::Request& request) {
-  ConflictQueue::Claim claim(conflict_queue_);
-  ExecutableGuard guard(term_, sessions_.get_lease_timers(), caller.client_id);
+  ConflictQueue::Claim claim(conflict_queue_, sessions_.make_requester(caller));
+  ExecutableGuard guard(term_, sessions_, caller);
   bool needs_flush = request.size() == 0 && !request.grow_only();
   while (true) {
     CO_RETURN_IF_ERROR(sessions_.check_caller(caller));
@@ -162,8 +162,7 @@ Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
                           co_await guard.try_admit(*file, ExecutableGuard::Access::kWrite));
       if (!is_admitted) continue;
       if (std::exchange(needs_flush, false) &&
-          co_await conflict_queue_.get_recalls().flush_writers_without_segments(*file,
-                                                                                caller.client_id)) {
+          co_await conflict_queue_.get_recalls().flush_writers_without_segments(*file, caller)) {
         continue;
       }
       const uint64_t size = std::max(request.size(), request.grow_only() ? file->size : 0);

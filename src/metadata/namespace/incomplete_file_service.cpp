@@ -132,7 +132,7 @@ Task<Result<pb::AcceptLoss::Reply>> IncompleteFileService::accept_loss(
   CO_ASSIGN_OR_RETURN(const File* file, find_own_file(term_.state, caller, request));
   // The eviction of a silent writer would set the state again.
   if (file->silent_writer_count > 0) {
-    co_await flush_writers({file->id});
+    co_await flush_writers(caller, {file->id});
     CO_ASSIGN_OR_RETURN(file, find_own_file(term_.state, caller, request));
   }
   pb::AcceptLoss::Reply reply;
@@ -166,7 +166,7 @@ Task<Result<pb::Rename::Reply>> IncompleteFileService::rename_if_complete(
   std::vector<FileId> file_ids;
   if (!caller.outcome) file_ids = find_source_files(caller, request);
   if (file_ids.empty()) co_return names_.rename_entry(caller, request);
-  const absl::btree_set<FileId> aborted_file_ids = co_await flush_writers(file_ids);
+  const absl::btree_set<FileId> aborted_file_ids = co_await flush_writers(caller, file_ids);
   const State& state = term_.state;
   // A writer that did not answer the flush may still report lost writes.
   const auto is_refused = [&](FileId file_id) {
@@ -231,7 +231,8 @@ std::vector<FileId> IncompleteFileService::find_source_files(
   return file_ids;
 }
 
-Task<absl::btree_set<FileId>> IncompleteFileService::flush_writers(std::vector<FileId> file_ids) {
+Task<absl::btree_set<FileId>> IncompleteFileService::flush_writers(const Caller& caller,
+                                                                   std::vector<FileId> file_ids) {
   std::vector<Recalls::RecallPointer> flushes;
   std::vector<FileId> flushed_file_ids;
   for (const FileId file_id : file_ids) {
@@ -243,7 +244,7 @@ Task<absl::btree_set<FileId>> IncompleteFileService::flush_writers(std::vector<F
       flushed_file_ids.push_back(file_id);
     }
   }
-  co_await recalls_.wait_until_finished(flushes);
+  co_await recalls_.wait_until_finished(flushes, sessions_.make_requester(caller));
   absl::btree_set<FileId> aborted_file_ids;
   for (size_t index = 0; index < flushes.size(); ++index) {
     if (flushes[index]->is_aborted) aborted_file_ids.insert(flushed_file_ids[index]);

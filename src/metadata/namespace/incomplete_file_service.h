@@ -37,7 +37,7 @@ class IncompleteFileService {
   [[nodiscard]] std::vector<FileId> find_source_files(const Caller& caller,
                                                       const pb::Rename::Request& request) const;
   // Returns the files of which a writer has ended meanwhile without a commit.
-  Task<absl::btree_set<FileId>> flush_writers(std::vector<FileId> file_ids);
+  Task<absl::btree_set<FileId>> flush_writers(const Caller& caller, std::vector<FileId> file_ids);
   [[nodiscard]] bool replaces_file(const Caller& caller, const pb::Rename::Request& request,
                                    const File& file) const;
   // Tells the holders of the file's layouts that its view has changed.

@@ -18,17 +18,22 @@ constexpr uint64_t kAvailableBytesPerRequestedByte = 4;
 constexpr Duration kQuotaShortageDuration = 1s;
 constexpr Duration kRecallPollInterval = 2ms;
 
+uint64_t get_room_bytes(const State& state, QuotaKey key) {
+  return subtract_saturating(state.usage.get_limits().at(key).max_bytes,
+                             state.usage.get_usage(key).byte_count);
+}
+
 }  // namespace
 
-QuotaGrants::QuotaGrants(Term& term, Sessions& sessions, SpaceService& space)
-    : term_(term), sessions_(sessions), space_(space) {
+QuotaGrants::QuotaGrants(Term& term, Sessions& sessions, SpaceService& space, const Grace& grace)
+    : term_(term), sessions_(sessions), space_(space), grace_(grace) {
   update_all_files();
   invalid_layout_ids_.clear();
   for (auto& [file_id, file] : files_) {
     file.has_free_overwrites = get_allocated_end(*term_.state.find_file(file_id)) > 0;
     const size_t stripe_count = term_.state.find_file(file_id)->placement.stripes.size();
     for (auto& [layout_id, grant] : file.layouts) {
-      set_grant(file, layout_id, stripe_count * kPresumedBaseBytes, /*is_presumed=*/true);
+      set_grant(file, layout_id, stripe_count * kPresumedBytes, /*is_presumed=*/true);
     }
   }
   term.add_observer([this](const Effects& effects) { handle_effects(effects); });
@@ -121,6 +126,7 @@ QuotaGrants::LayoutQuota& QuotaGrants::set_grant(FileQuota& file, LayoutId layou
     account.presumed_bytes +=
         (is_presumed ? byte_count : 0) - (grant.is_presumed ? grant.byte_count : 0);
     account.layout_count += is_new ? 1 : 0;
+    if (is_presumed) account.presumed_space.record_room(get_room_bytes(term_.state, key));
   }
   grant.byte_count = byte_count;
   grant.is_presumed = is_presumed;
@@ -142,11 +148,17 @@ void QuotaGrants::remove_grant(FileId file_id, LayoutId layout_id, const QuotaKe
 }
 
 uint64_t QuotaGrants::get_available_bytes(QuotaKey key) const {
-  const UsageTable& usage = term_.state.usage;
   const Account* account = find_value(accounts_, key);
   return subtract_saturating(
-      usage.get_limits().at(key).max_bytes,
-      usage.get_usage(key).byte_count + (account != nullptr ? account->granted_bytes : 0));
+      get_room_bytes(term_.state, key),
+      account != nullptr ? account->granted_bytes - account->presumed_bytes : 0);
+}
+
+uint64_t QuotaGrants::get_grantable_bytes(QuotaKey key) const {
+  const Account& account = accounts_.at(key);
+  return subtract_saturating(get_available_bytes(key),
+                             account.presumed_space.limit_estimate(
+                                 account.presumed_bytes, grace_.get_unreclaimed_count() > 0));
 }
 
 // The grants of OPEN take about half of the room once every client has its expected layouts.
@@ -162,7 +174,7 @@ uint64_t QuotaGrants::choose_extra_bytes(FileId file_id, const pb::SpaceAmount& 
         is_requested
             ? kAvailableBytesPerRequestedByte * account.layout_count
             : account.layout_count + kExpectedLayoutsPerClient * term_.state.clients.size();
-    byte_count = std::min(byte_count, get_available_bytes(key) / share_count);
+    byte_count = std::min(byte_count, get_grantable_bytes(key) / share_count);
   }
   return byte_count;
 }
@@ -214,6 +226,16 @@ void QuotaGrants::process_reply(const pb::Connect::Request& request,
 
 Result<pb::GetSpace::Reply> QuotaGrants::get_space(const Caller& caller,
                                                    const pb::GetSpace::Request& request) {
+  RETURN_IF_ERROR(sessions_.get_own_layout(caller, request.layout_id()));
+  Result<pb::GetSpace::Reply> reply = try_get_space(caller, request);
+  if (!request.required().stripes().empty()) {
+    waiters_.record_reply(caller, request.layout_id(), reply);
+  }
+  return reply;
+}
+
+Result<pb::GetSpace::Reply> QuotaGrants::try_get_space(const Caller& caller,
+                                                       const pb::GetSpace::Request& request) {
   ASSIGN_OR_RETURN(const Layout* layout, sessions_.get_own_layout(caller, request.layout_id()));
   const FileId file_id = layout->file_id;
   FileQuota* file = find_value(files_, file_id);
@@ -233,11 +255,12 @@ Result<pb::GetSpace::Reply> QuotaGrants::get_space(const Caller& caller,
     accounts_.at(key).round.record_answer(layout->id, request.commit_round_time());
   }
   for (const QuotaKey key : file->keys) {
-    if (grant->is_complete || required_bytes <= get_available_bytes(key)) continue;
+    if (grant->is_complete || required_bytes <= get_grantable_bytes(key)) continue;
     pb::GetSpace::Request release = request;
     release.clear_required();
     RETURN_IF_ERROR(space_.get_space(caller, release));
-    if (const Status status = resolve_shortage(key, *file, *grant, required_bytes); !status) {
+    if (const Status status = resolve_shortage(caller, key, *file, *grant, required_bytes);
+        !status) {
       grant->wait_start_time.reset();
       return tl::unexpected(status.error());
     }
@@ -265,15 +288,25 @@ bool QuotaGrants::is_short(const Account& account) const {
          (end_time != 0 && term_.get_time() - end_time < kQuotaShortageDuration.count());
 }
 
-Status QuotaGrants::resolve_shortage(QuotaKey key, const FileQuota& file, LayoutQuota& grant,
-                                     uint64_t required_bytes) {
+Status QuotaGrants::resolve_shortage(const Caller& caller, QuotaKey key, const FileQuota& file,
+                                     LayoutQuota& grant, uint64_t required_bytes) {
   // Once the writes of all the file's layouts are committed, this one may turn out to be an
   // overwrite.
   const auto has_bytes = [](const auto& entry) { return entry.second.byte_count > 0; };
   if (std::ranges::none_of(file.layouts, has_bytes)) {
     RETURN_IF_ERROR(check_quota(term_.state, key, {.byte_count = required_bytes}));
   }
-  if (!grant.wait_start_time) grant.wait_start_time = term_.get_time();
+  if (!grant.wait_start_time) {
+    grant.wait_start_time = term_.get_time();
+    grant.attempts = {};
+  }
+  if (required_bytes <= get_available_bytes(key)) {
+    grant.attempts = {};  // Only presumed grants are in the way.
+  } else if (sessions_.get_lease_timers().record_attempt(grant.attempts, caller.client_id)) {
+    if (const auto request = sessions_.describe_waiting_request(caller)) {
+      accounts_.at(key).round.evict_silent_holders(*request);
+    }
+  }
   return request_round(key, *grant.wait_start_time, required_bytes);
 }
 
@@ -281,6 +314,8 @@ Status QuotaGrants::request_round(QuotaKey key, ClusterTime wait_start_time,
                                   uint64_t required_bytes) {
   Account& account = accounts_.at(key);
   if (account.round.is_running()) return {};
+  const bool is_presumed_shortage = required_bytes <= get_available_bytes(key);
+  if (is_presumed_shortage && (grace_.get_unreclaimed_count() > 0 || is_short(account))) return {};
   if (is_short(account) && account.round.get_start_time() >= wait_start_time) {
     RETURN_IF_ERROR(check_quota(term_.state, key, {.byte_count = required_bytes},
                                 sum_uncommitted_bytes(account)));
@@ -303,7 +338,15 @@ Status QuotaGrants::check_allocation(const File& file, ByteRange range, bool che
 }
 
 Status QuotaGrants::check_ungranted_room(QuotaKey key, uint64_t byte_count) {
-  if (!accounts_.contains(key) || byte_count <= get_available_bytes(key)) return {};
+  Account* account = find_value(accounts_, key);
+  if (account == nullptr || byte_count <= get_grantable_bytes(key)) return {};
+  if (!account->round.is_running() || byte_count <= get_available_bytes(key)) {
+    account->attempts = {};
+  } else if (sessions_.get_lease_timers().record_attempt(account->attempts, /*requester_id=*/0)) {
+    account->round.evict_silent_holders(
+        fmt::format("a request for {} of the quota of {}", format_size(byte_count),
+                    absl::CEscape(describe_quota(term_.state, key))));
+  }
   RETURN_IF_ERROR(request_round(key, /*wait_start_time=*/0, byte_count));
   return make_error(ErrorCode::kRetryLater, "the quota of {} is granted to writes",
                     describe_quota(term_.state, key));
@@ -340,10 +383,8 @@ absl::btree_map<LayoutId, ClientId> QuotaGrants::list_holders(const Account& acc
   absl::btree_map<LayoutId, ClientId> holders;
   for (const FileId file_id : account.file_ids) {
     for (const auto& [layout_id, grant] : files_.at(file_id).layouts) {
-      const Client& client = term_.state.clients.at(term_.state.layouts.at(layout_id).client_id);
-      // A presumed grant ends with its client's reclaim, unless that client stays silent.
-      if (grant.byte_count == 0 || (grant.is_presumed && !client.is_silent())) continue;
-      holders[layout_id] = client.identity.client_id();
+      if (grant.byte_count == 0 || grant.is_presumed) continue;
+      holders[layout_id] = term_.state.layouts.at(layout_id).client_id;
     }
   }
   return holders;
@@ -357,7 +398,7 @@ Task<> QuotaGrants::wait_for_recalls(uint64_t invalidation_count) {
     if (files_.at(layout.file_id).invalidation_number > invalidation_count)
       holders[id] = layout.client_id;
   }
-  send_space_recalls(sessions_, holders);
+  co_await send_space_recalls(term_.runtime, sessions_, holders);
   const LocalTime deadline = term_.runtime.get_time() + term_.options.lease;
   const auto is_invalid = [this](const auto& holder) {
     return invalid_layout_ids_.contains(holder.first);
@@ -368,10 +409,8 @@ Task<> QuotaGrants::wait_for_recalls(uint64_t invalidation_count) {
 }
 
 bool QuotaGrants::has_excess_grants(QuotaKey key) const {
-  const UsageTable& usage = term_.state.usage;
   const Account& account = accounts_.at(key);
-  return account.granted_bytes - account.presumed_bytes >
-         subtract_saturating(usage.get_limits().at(key).max_bytes, usage.get_usage(key).byte_count);
+  return account.granted_bytes - account.presumed_bytes > get_room_bytes(term_.state, key);
 }
 
 void QuotaGrants::invalidate_excess_grants(QuotaKey key) {
@@ -390,7 +429,7 @@ void QuotaGrants::recall_invalid_grants() {
   for (const auto& [key, account] : accounts_) {
     if (has_excess_grants(key)) holders.merge(list_holders(account));
   }
-  send_space_recalls(sessions_, holders);
+  scope_.spawn(send_space_recalls(term_.runtime, sessions_, std::move(holders)));
 }
 
 }  // namespace leasefs::metadata

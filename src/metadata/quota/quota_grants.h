@@ -4,12 +4,13 @@
 
 #include "metadata/space/commit_round.h"
 #include "metadata/space/space_service.h"
+#include "metadata/space/space_waiters.h"
 
 namespace leasefs::metadata {
 
 class QuotaGrants {
  public:
-  QuotaGrants(Term& term, Sessions& sessions, SpaceService& space);
+  QuotaGrants(Term& term, Sessions& sessions, SpaceService& space, const Grace& grace);
 
   // SpaceService::get_space(), within the quotas of the file.
   Result<pb::GetSpace::Reply> get_space(const Caller& caller, const pb::GetSpace::Request& request);
@@ -19,7 +20,7 @@ class QuotaGrants {
   // For `fallocate`: checks that the parts of `range` that have no data fit into the quotas of the
   // file and, with `checks_space`, onto its servers. It reserves nothing.
   Status check_allocation(const File& file, ByteRange range, bool checks_space);
-  // What the quota has neither charged nor granted. It must have a byte limit.
+  // What the quota has neither charged nor granted to a known grant. It must have a byte limit.
   [[nodiscard]] uint64_t get_available_bytes(QuotaKey key) const;
   // Checks that `byte_count` bytes that enter the quota leave room for the writes that it has
   // granted. Fails with kRetryLater while the writers return their unused grants.
@@ -51,9 +52,10 @@ class QuotaGrants {
     uint64_t sequence = 0;     // Of the last GETSPACE.
     uint64_t transaction = 0;  // The last one that was committed at that time.
     bool is_complete = false;  // `byte_count` is the reply to that request or to OPEN.
-    bool is_presumed = false;  // An upper bound, until the client sends CONNECT.
+    bool is_presumed = false;  // An estimate, until the client sends CONNECT.
     bool had_free_overwrites = false;  // Any of its grants may have had an allocated_end.
     std::optional<ClusterTime> wait_start_time;
+    LeaseTimers::Attempts attempts;  // Since then.
   };
   struct FileQuota {
     QuotaKeys keys;
@@ -67,11 +69,15 @@ class QuotaGrants {
 
     uint64_t granted_bytes = 0;
     uint64_t presumed_bytes = 0;  // Part of granted_bytes.
+    PresumedSpace presumed_space;
+    LeaseTimers::Attempts attempts;  // Of check_ungranted_room().
     size_t layout_count = 0;
     absl::btree_set<FileId> file_ids;
     CommitRound round;  // Replaces the grants by the bytes that the layouts have accepted.
   };
 
+  Result<pb::GetSpace::Reply> try_get_space(const Caller& caller,
+                                            const pb::GetSpace::Request& request);
   void handle_effects(const Effects& effects);
   void update_all_files();
   // Moves the file's grants to the quotas that it is now subject to.
@@ -82,6 +88,8 @@ class QuotaGrants {
                          bool is_presumed = false);
   void remove_grant(FileId file_id, LayoutId layout_id, const QuotaKeys& kept_keys = {});
 
+  // As get_available_bytes(), without what is kept for presumed grants.
+  [[nodiscard]] uint64_t get_grantable_bytes(QuotaKey key) const;
   // The bytes that a layout gets beyond those it requires; at most as many as `space` covers.
   [[nodiscard]] uint64_t choose_extra_bytes(FileId file_id, const pb::SpaceAmount& space,
                                             bool is_requested) const;
@@ -90,8 +98,8 @@ class QuotaGrants {
   // While this is true, the quota grants only required bytes.
   [[nodiscard]] bool is_short(const Account& account) const;
   // Starts a round that may make `required_bytes` available. Fails if the last one has not.
-  Status resolve_shortage(QuotaKey key, const FileQuota& file, LayoutQuota& grant,
-                          uint64_t required_bytes);
+  Status resolve_shortage(const Caller& caller, QuotaKey key, const FileQuota& file,
+                          LayoutQuota& grant, uint64_t required_bytes);
   // As resolve_shortage(), for a request that a round from `wait_start_time` on can refuse.
   Status request_round(QuotaKey key, ClusterTime wait_start_time, uint64_t required_bytes);
   // The grants of the layouts that have not committed since they reported.
@@ -101,6 +109,8 @@ class QuotaGrants {
   Term& term_;
   Sessions& sessions_;
   SpaceService& space_;
+  const Grace& grace_;
+  SpaceWaiters waiters_{term_, sessions_};
   uint64_t scope_version_ = 0;
   uint64_t invalidation_count_ = 0;
   size_t pending_exemption_count_ = 0;
@@ -108,6 +118,7 @@ class QuotaGrants {
   std::map<QuotaKey, Account> accounts_;
   // Layouts whose grant was made without regard to their present quotas.
   absl::btree_set<LayoutId> invalid_layout_ids_;
+  TaskScope scope_;
 };
 
 }  // namespace leasefs::metadata

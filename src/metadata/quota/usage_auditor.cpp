@@ -217,7 +217,12 @@ Task<> UsageAuditor::recall_writers(FileId file_id) {
   co_await sleep_for(term_.runtime, 0s);
   AccessRequest access = AccessRequest::make_recall(file_id, kWholeFile, /*client_id=*/0);
   access.tolerated_iomode = pb::IOMODE_READ;
-  ConflictQueue::Claim claim(conflict_queue_);
+  // A writer that ignores the limit must be stopped, but one without valid tickets stores nothing.
+  const auto describe_request = [this, file_id](ClientId holder_id) -> std::optional<std::string> {
+    if (!conflict_queue_.get_recalls().is_renewing(holder_id)) return std::nullopt;
+    return fmt::format("the quota of file {}", file_id);
+  };
+  ConflictQueue::Claim claim(conflict_queue_, describe_request);
   while (overdrawn_ids_.contains(file_id) && !co_await claim.try_acquire(access)) {
   }
 }

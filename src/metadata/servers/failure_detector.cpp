@@ -187,6 +187,7 @@ void FailureDetector::track_outages() {
   const size_t failure_count =
       count_independent_failures(servers_, std::bind_front(&FailureDetector::is_absent, this));
   cluster_outage_.update_counts(now, total.absent, is_majority(failure_count, total.present));
+  are_all_absent_ = total.absent > 0 && total.present == 0;
 
   bool has_changed = was_in_outage && !is_in_outage();
   for (RegisteredServer& server : servers_) {

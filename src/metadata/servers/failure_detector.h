@@ -29,6 +29,8 @@ class FailureDetector {
   // True from the absence of most servers until their return has ended; a term starts that way.
   // Absent servers are awaited meanwhile, and not replaced.
   [[nodiscard]] bool is_in_outage() const { return cluster_outage_.is_in_outage(); }
+  // The same, which goes on while no server is left that could replace another.
+  [[nodiscard]] bool is_general_outage() const { return is_in_outage() || are_all_absent_; }
   // True while servers return from an outage, and over a quarter of them are still absent.
   [[nodiscard]] bool are_many_servers_returning() const;
 
@@ -75,6 +77,7 @@ class FailureDetector {
   std::map<ServerId, HeartbeatGaps> heartbeat_gaps_;
   LocalTime last_verdict_time_;  // The last check that has postponed no failure.
   OutageTracker cluster_outage_;
+  bool are_all_absent_ = false;
   std::vector<OutageTracker> domain_outages_;  // By domain index.
   UnreachabilityJudge unreachability_judge_;
   TaskScope scope_;

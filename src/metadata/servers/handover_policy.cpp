@@ -43,18 +43,6 @@ bool is_silent(const Term& term, const RegisteredServer& server) {
 
 }  // namespace
 
-bool are_most_servers_silent(const Term& term, const DataServers& servers) {
-  size_t server_count = 0;
-  size_t silent_count = 0;
-  for (const RegisteredServer& server : servers.get_servers()) {
-    const stored::Server& record = term.state.get_server(server.id);
-    if (record.is_removed() || record.is_draining()) continue;
-    ++server_count;
-    if (is_silent(term, server)) ++silent_count;
-  }
-  return 2 * silent_count > server_count;
-}
-
 uint32_t HandoverPolicy::prepare_offer(const Term& term, const DataServers& servers) {
   is_offer_speculative_ = false;
   if (term.get_age() < kMinTermAge) return 0;

@@ -8,10 +8,6 @@
 
 namespace leasefs::metadata {
 
-// True if more than half of the data servers have sent nothing for failure_timeout. Draining ones
-// do not count, because they may have been switched off for good.
-bool are_most_servers_silent(const Term& term, const DataServers& servers);
-
 class HandoverPolicy {
  public:
   explicit HandoverPolicy(Runtime& runtime) : runtime_(runtime) {}

@@ -1,12 +1,16 @@
 #include "metadata/space/commit_round.h"
 
-#include "protocol/layout.pb.h"
+#include "common/backoff.h"
 
 namespace leasefs::metadata {
 namespace {
 
 // A notification is lost with its connection, and ignored by a layout whose OPEN has not returned.
 constexpr Duration kRepeatInterval = 250ms;
+constexpr int kMinRepetitionsPerLease = 4;
+// Between two such steps, renewals and the leader lease are served.
+constexpr size_t kLayoutsPerRecallStep = 4096;
+constexpr size_t kClientsPerRecallStep = 256;
 
 }  // namespace
 
@@ -22,10 +26,18 @@ void CommitRound::record_answer(LayoutId layout_id, ClusterTime round_time) {
 }
 
 Task<> CommitRound::run_round() {
+  const LeaseTimers& timers = sessions_.get_lease_timers();
+  const int64_t deadline = timers.make_deadline();
+  pb::SpaceRecall::Request recall;
+  recall.set_commit_round_time(start_time_);
+  Backoff backoff(term_.runtime, 2 * kRepeatInterval,
+                  term_.options.lease / kMinRepetitionsPerLease);
   while (!unanswered_layouts_.empty() &&
-         (term_.get_time() < start_time_ + term_.options.lease.count() || has_silent_holder())) {
-    send_space_recalls(sessions_, unanswered_layouts_, start_time_);
-    co_await answered_.wait(kRepeatInterval);
+         (timers.get_time_until(deadline) > 0s || has_silent_holder())) {
+    co_await send_space_recalls(term_.runtime, sessions_, unanswered_layouts_, recall);
+    if (unanswered_layouts_.empty()) break;
+    const Duration remaining_time = std::max(timers.get_time_until(deadline), kRepeatInterval);
+    co_await answered_.wait(std::min(backoff.get_next_delay(), remaining_time));
   }
   unanswered_layouts_.clear();
   // The writes of an evicted holder take space until their abort records; see AbortFlusher.
@@ -43,18 +55,32 @@ bool CommitRound::has_silent_holder() const {
   });
 }
 
-void send_space_recalls(Sessions& sessions, const absl::btree_map<LayoutId, ClientId>& layouts,
-                        ClusterTime commit_round_time) {
-  absl::btree_map<ClientId, pb::SpaceRecall::Request> recalls;
-  for (const auto [layout_id, client_id] : layouts) {
-    recalls[client_id].add_layout_ids(layout_id);
+void CommitRound::evict_silent_holders(const std::string& request) {
+  LeaseTimers& timers = sessions_.get_lease_timers();
+  for (const ClientId client_id : timers.list_silent_clients()) {
+    if (std::ranges::any_of(term_.state.clients.at(client_id).layout_ids,
+                            [this](LayoutId id) { return unanswered_layouts_.contains(id); })) {
+      timers.end_lease_early(client_id, request);
+    }
   }
-  for (auto& [client_id, recall] : recalls) {
-    sessions.get_lease_timers().record_conflict(client_id);
-    recall.set_commit_round_time(commit_round_time);
+}
+
+Task<> send_space_recalls(Runtime& runtime, const Sessions& sessions,
+                          absl::btree_map<LayoutId, ClientId> layouts,
+                          pb::SpaceRecall::Request recall) {
+  absl::btree_map<ClientId, std::vector<LayoutId>> layouts_by_client;
+  size_t layout_count = 0;
+  for (const auto [layout_id, client_id] : layouts) {
+    layouts_by_client[client_id].push_back(layout_id);
+    if (++layout_count % kLayoutsPerRecallStep == 0) co_await sleep_for(runtime, 0s);
+  }
+  size_t client_count = 0;
+  for (const auto& [client_id, layout_ids] : layouts_by_client) {
     if (const rpc::ChannelPointer channel = sessions.find_channel(client_id)) {
+      recall.mutable_layout_ids()->Assign(layout_ids.begin(), layout_ids.end());
       channel->send_notification<pb::SpaceRecall>(recall);
     }
+    if (++client_count % kClientsPerRecallStep == 0) co_await sleep_for(runtime, 0s);
   }
 }
 

@@ -5,25 +5,29 @@
 #include <absl/container/btree_map.h>
 
 #include "metadata/sessions.h"
+#include "protocol/layout.pb.h"
 
 namespace leasefs::metadata {
 
-// Returning a grant is always safe, so the notifications do not wait for the journal. Each
-// counts as a conflict with a silent holder; see LeaseTimers.
-void send_space_recalls(Sessions& sessions, const absl::btree_map<LayoutId, ClientId>& layouts,
-                        ClusterTime commit_round_time = 0);
+// Sends `recall` for `layouts`, to a few clients at a time. Returning a grant is always safe, so
+// the notifications do not wait for the journal.
+Task<> send_space_recalls(Runtime& runtime, const Sessions& sessions,
+                          absl::btree_map<LayoutId, ClientId> layouts,
+                          pb::SpaceRecall::Request recall = {});
 
 class CommitRound {
  public:
   CommitRound(Term& term, Sessions& sessions) : term_(term), sessions_(sessions) {}
 
   [[nodiscard]] bool is_running() const { return scope_.get_task_count() > 0; }
-  // Requires !is_running(). The round ends when each layout has answered, or after one lease and
-  // the eviction of the silent holders.
+  // Requires !is_running(). The round ends when each layout has answered, or after one lease if
+  // no silent holder is left.
   void start_round(absl::btree_map<LayoutId, ClientId> layouts);
   // The layout has answered the round that started at `round_time`, and so all earlier ones.
   void record_answer(LayoutId layout_id, ClusterTime round_time);
   void remove_layout(LayoutId layout_id) { record_answer(layout_id, start_time_); }
+  // `request` has waited one lease for the round.
+  void evict_silent_holders(const std::string& request);
 
   // Of the running round, or else of the last one.
   [[nodiscard]] ClusterTime get_start_time() const { return start_time_; }

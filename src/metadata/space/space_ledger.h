@@ -38,6 +38,7 @@ class SpaceLedger {
     ClusterTime recall_end_time = 0;    // Until then, only required bytes are granted.
     uint64_t free_bytes = 0;
     uint64_t granted_bytes = 0;
+    uint64_t presumed_bytes = 0;       // See PresumedSpace.
     uint64_t unsampled_bytes = 0;      // Stored, and possibly not yet subtracted from free_bytes.
     uint64_t copy_bytes = 0;           // What moves and written syncing replicas still lack.
     uint64_t reported_copy_bytes = 0;  // The part that the limits of its disks exclude.
@@ -49,7 +50,9 @@ class SpaceLedger {
     // Set for one file on a server with several disks: the space that those leave for its writes.
     uint64_t disk_limit_bytes = UINT64_MAX;
 
-    [[nodiscard]] uint64_t get_charged_bytes() const { return granted_bytes + unsampled_bytes; }
+    [[nodiscard]] uint64_t get_charged_bytes() const {
+      return granted_bytes + presumed_bytes + unsampled_bytes;
+    }
     // Charges of up to this many bytes cannot create more than free_inode_count files.
     [[nodiscard]] uint64_t get_inode_limit_bytes() const;
     // The upper limit of get_charged_bytes() for a further grant. `target_count` is from
@@ -105,6 +108,7 @@ class SpaceLedger {
   // `now` must not be later than the space_time of the heartbeat's reply.
   void record_heartbeat(ServerId server_id, const pb::Heartbeat::Request& request, ClusterTime now);
   void set_domain(ServerId id, uint32_t domain_index) { get_entry(id).domain_index = domain_index; }
+  void set_presumed_bytes(ServerId id, uint64_t count) { get_entry(id).presumed_bytes = count; }
   RemovalTracker& get_removals(ServerId id) { return get_entry(id).removals; }
   void extend_shortage(ServerId server_id, ClusterTime now);
   void extend_recall(ServerId server_id, ClusterTime now);

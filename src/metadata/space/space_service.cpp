@@ -21,6 +21,12 @@ constexpr uint64_t kGrantableBytesPerRequiredByte = 16;
 constexpr uint64_t kMaxRequestedBytes = uint64_t{1} << 40;
 
 constexpr Duration kRecallInterval = 100ms;
+// A recalled layout returns its space by itself, so repetitions only replace lost notifications.
+constexpr int kRecallsPerLease = 4;
+// A layout returns base_bytes at once, unless the recall has overtaken the reply to its OPEN.
+constexpr Duration kBaseRecallInterval = 250ms;
+constexpr size_t kGrantsPerRecallStep = 2048;
+constexpr Duration kRecallStepInterval = 5ms;
 // For this long, a write waits for a server with room that is not up.
 constexpr Duration kRestartTimeout = 10s;
 // For this long, a write waits for the sizes of reopened files. Other clients may keep opening
@@ -77,6 +83,10 @@ absl::btree_map<ServerId, uint64_t> sum_by_server(const SpaceLedger::FileSpace& 
   return sums;
 }
 
+bool is_empty_amount(const pb::SpaceAmount& amount) {
+  return amount.base_bytes() == 0 && amount.stripes().empty();
+}
+
 bool is_charged_to(const SpaceLedger::FileSpace& file, ServerId server_id) {
   return file.has_spare(server_id) ||
          std::ranges::binary_search(file.replica_counts, server_id, {},
@@ -87,13 +97,14 @@ bool is_charged_to(const SpaceLedger::FileSpace& file, ServerId server_id) {
 
 SpaceService::SpaceService(Term& term, Sessions& sessions, const DataServers& servers,
                            const UpdateStream& updates, Repair& repair,
-                           const PendingDeletions& pending_deletions)
+                           const PendingDeletions& pending_deletions, const Grace& grace)
     : term_(term),
       sessions_(sessions),
       servers_(servers),
       updates_(updates),
       repair_(repair),
       pending_deletions_(pending_deletions),
+      grace_(grace),
       ledger_(term.space_ledger) {
   presume_grants();
   term.add_observer([this](const Effects& effects) { handle_effects(effects); });
@@ -103,15 +114,36 @@ void SpaceService::presume_grants() {
   for (const FileId file_id : term_.state.written_file_ids) {
     const File& file = term_.state.files.at(file_id);
     const size_t writer_count = file.writer_ids.size();
-    ledger_.add_grant(file, make_base_amount(writer_count * kPresumedBaseBytes), writer_count);
-    presumed_count_ += writer_count;
+    ledger_.add_grant(file, {}, writer_count);
     for (const Layout* layout : term_.state.prefetch_layouts(file.writer_ids)) {
-      grants_[layout->id] = {.file_id = file_id,
-                             .client_id = layout->client_id,
-                             .amount = make_base_amount(kPresumedBaseBytes),
-                             .is_presumed = true};
+      grants_[layout->id] = {
+          .file_id = file_id, .client_id = layout->client_id, .is_presumed = true};
+      ++presumed_counts_[layout->client_id];
     }
   }
+}
+
+void SpaceService::end_presumption(LayoutGrant& grant) {
+  if (!std::exchange(grant.is_presumed, false) || --presumed_counts_.at(grant.client_id) > 0)
+    return;
+  presumed_counts_.erase(grant.client_id);
+  // The other changes can wait for the heartbeats.
+  if (!presumed_counts_.empty()) return;
+  for (const RegisteredServer& server : servers_.get_servers()) update_presumed_bytes(server.id);
+}
+
+// Each buffered byte goes to a server at most once, so the estimate does not depend on the number
+// of a client's files and stripes.
+void SpaceService::update_presumed_bytes(ServerId server_id) {
+  if (presumed_counts_.empty()) return ledger_.set_presumed_bytes(server_id, 0);
+  SpaceLedger::ServerSpace share = ledger_.get_share(server_id);
+  const pb::SpaceReport& report = servers_.get_server(server_id).report.space();
+  if (!report.disks().empty()) share.disk_limit_bytes = report.min_disk_free_bytes();
+  PresumedSpace& space = presumed_spaces_[server_id];
+  space.record_room(share.get_grantable_bytes(/*target_count=*/1));
+  ledger_.set_presumed_bytes(server_id,
+                             space.limit_estimate(presumed_counts_.size() * kPresumedBytes,
+                                                  grace_.get_unreclaimed_count() > 0));
 }
 
 void SpaceService::handle_effects(const Effects& effects) {
@@ -144,15 +176,15 @@ SpaceService::LayoutGrant& SpaceService::set_grant(const Layout& layout, pb::Spa
   LayoutGrant& grant = position->second;
   if (!is_new) ledger_.remove_grant(layout.file_id, grant.amount, max_stored_bytes);
   grant.amount = std::move(amount);
-  if (grant.is_presumed) --presumed_count_;
-  grant.is_presumed = grant.is_complete = false;
+  end_presumption(grant);
+  grant.is_complete = false;
   return grant;
 }
 
 void SpaceService::remove_grant(LayoutId layout_id, uint64_t max_stored_bytes) {
   commit_round_.remove_layout(layout_id);
   const auto node = grants_.extract(layout_id);
-  if (node.mapped().is_presumed) --presumed_count_;
+  end_presumption(node.mapped());
   ledger_.remove_grant(node.mapped().file_id, node.mapped().amount, max_stored_bytes);
 }
 
@@ -172,11 +204,12 @@ void SpaceService::process_request(const Caller& caller, const pb::LayoutCommit:
 void SpaceService::process_reply(const Caller& caller, const pb::Heartbeat::Request& request,
                                  pb::Heartbeat::Reply& reply) {
   const ServerId server_id = servers_.identify_server(*caller.channel).value_or(0);
+  update_presumed_bytes(server_id);
   const SpaceLedger::ServerSpace server = ledger_.get_share(server_id);
   open_base_bytes_.clear();
   spares_.review_spares();
   // Another program or server may have taken space since it was granted.
-  const bool is_overcommitted = presumed_count_ == 0 && server.granted_bytes > server.free_bytes;
+  const bool is_overcommitted = server.granted_bytes > server.free_bytes;
   const bool is_copy_blocked =
       repair_.take_recall_request(server_id) || request.space().is_copy_blocked();
   if (is_overcommitted || is_copy_blocked) recall_grants(server_id);
@@ -184,7 +217,7 @@ void SpaceService::process_reply(const Caller& caller, const pb::Heartbeat::Requ
   reply.set_space_time(now);
   ledger_.request_replica_sizes(server_id, reply);
   for (FileId& id : *reply.mutable_unsized_file_ids()) id = term_.state.get_storage_id(id);
-  reply.set_granted_bytes(ledger_.get_server(server_id).granted_bytes);
+  reply.set_granted_bytes(ledger_.get_server(server_id).granted_bytes + server.presumed_bytes);
   if (!request.space().disks().empty()) {
     *reply.mutable_replacement_reserve() = ledger_.get_replacement_reserve(server_id);
   }
@@ -270,8 +303,12 @@ Result<pb::GetSpace::Reply> SpaceService::get_space(const Caller& caller,
     const auto required_bytes = sum_by_server(*ledger_.find_file(file.id), request.required());
     for (const auto [server_id, byte_count] : required_bytes) {
       if (byte_count <= capacity_.get_available_bytes(server_id, file.id)) continue;
-      ASSIGN_OR_RETURN(*reply.mutable_delay_reason(),
-                       resolve_shortage(*layout, server_id, byte_count));
+      Result<std::string> reason = resolve_shortage(caller, *layout, server_id, byte_count);
+      // A layout that waits returns its stored bytes without a recall.
+      grant->next_recall_time =
+          reason ? term_.get_time() + term_.options.lease.count() / kRecallsPerLease : 0;
+      if (!reason) grant->attempts = {};
+      ASSIGN_OR_RETURN(*reply.mutable_delay_reason(), std::move(reason));
       return reply;
     }
     for (const auto& entry : required_bytes)
@@ -286,6 +323,8 @@ Result<pb::GetSpace::Reply> SpaceService::get_space(const Caller& caller,
     amount.set_base_bytes(choose_base_bytes(file.id, kMaxUnrequiredBytes, share_count));
     set_grant(*layout, std::move(amount), 0).is_complete = true;
     grant->wait_start_time.reset();
+    grant->attempts = {};
+    grant->next_recall_time = 0;
   }
   encode_grant(*grant, *reply.mutable_grant());
   return reply;
@@ -382,8 +421,8 @@ pb::SpaceAmount SpaceService::limit_desired_bytes(FileId file_id,
   return amount;
 }
 
-Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerId server_id,
-                                                   uint64_t required_bytes) {
+Result<std::string> SpaceService::resolve_shortage(const Caller& caller, const Layout& layout,
+                                                   ServerId server_id, uint64_t required_bytes) {
   const std::string& name = term_.state.get_server(server_id).name();
   if (!ledger_.get_server(server_id).has_report)
     return fmt::format("data server {} has not reported its space", name);
@@ -392,8 +431,24 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
     return fmt::format("data server {} has not reported the space on the file's disks", name);
   }
   ledger_.extend_shortage(server_id, term_.get_time());
-  recall_grants(server_id);
   const SpaceLedger::ServerSpace server = capacity_.get_file_share(server_id, layout.file_id);
+  const uint64_t grantable_bytes =
+      server.get_grantable_bytes(ledger_.find_file(layout.file_id)->get_target_count(server_id));
+  LeaseTimers::Attempts& attempts = grants_.at(layout.id).attempts;
+  if (required_bytes + server.get_charged_bytes() - server.presumed_bytes <= grantable_bytes) {
+    attempts = {};
+    // Unused grants must not make a write wait for the eviction_timeout of a silent client.
+    if (grace_.get_unreclaimed_count() == 0 &&
+        required_bytes + server.presumed_bytes <= grantable_bytes) {
+      recall_grants(server_id);
+    }
+    return fmt::format("data server {} keeps space for clients that have yet to reconnect", name);
+  }
+  recall_grants(server_id);
+  const std::optional<std::string> overdue_request =
+      timers_.record_attempt(attempts, caller.client_id)
+          ? sessions_.describe_waiting_request(caller)
+          : std::nullopt;
   std::optional<ClusterTime>& wait_start_time = grants_.at(layout.id).wait_start_time;
   std::optional<LocalTime>& deletion_wait_time = grants_.at(layout.id).deletion_wait_time;
   if (!wait_start_time) deletion_wait_time = term_.runtime.get_time();
@@ -404,9 +459,12 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
       deletion_wait_time.reset();
   }
 
-  const uint64_t grantable_bytes =
-      server.get_grantable_bytes(ledger_.find_file(layout.file_id)->get_target_count(server_id));
   if (required_bytes <= grantable_bytes) {
+    if (overdue_request) {
+      for (const ClientId client_id : list_silent_holders(server_id)) {
+        timers_.end_lease_early(client_id, *overdue_request);
+      }
+    }
     return fmt::format("the space of data server {} is granted to other writes", name);
   }
   // Its return or its replacement decides whether the write fits.
@@ -414,15 +472,13 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
     return fmt::format("data server {} is not up, and had too little space", name);
   }
   if (deletion_wait_time) return fmt::format("removed files may hold the space of {}", name);
-  // The uncommitted writes of a silent client hold their space until a round evicts it.
-  const auto is_silent = [this](const auto& entry) {
-    return term_.state.clients.at(entry.second.client_id).is_silent();
-  };
-  if (!commit_round_.is_running() && (commit_round_.get_start_time() < server.last_grant_time ||
-                                      std::ranges::any_of(grants_, is_silent))) {
+  // The uncommitted writes of a silent client hold their space until it is evicted.
+  if (!commit_round_.is_running() &&
+      (commit_round_.get_start_time() < server.last_grant_time || !list_silent_holders().empty())) {
     start_commit_round();
   }
   if (commit_round_.is_running()) {
+    if (overdue_request) commit_round_.evict_silent_holders(*overdue_request);
     return fmt::format("uncommitted writes may hold the space of data server {}", name);
   }
   if (server.is_reclaiming ||
@@ -455,25 +511,71 @@ Result<std::string> SpaceService::resolve_shortage(const Layout& layout, ServerI
                     format_size(server.free_bytes - grantable_bytes));
 }
 
+std::vector<ClientId> SpaceService::list_silent_holders(ServerId server_id) const {
+  const bool is_shared = server_id != 0 && ledger_.list_sharing_servers(server_id).size() > 1;
+  const auto holds_space = [&](LayoutId layout_id) {
+    const LayoutGrant* grant = find_value(grants_, layout_id);
+    if (grant == nullptr || server_id == 0) return grant != nullptr;
+    return !is_empty_amount(grant->amount) &&
+           (is_shared || is_charged_to(*ledger_.find_file(grant->file_id), server_id));
+  };
+  std::vector<ClientId> client_ids = timers_.list_silent_clients();
+  std::erase_if(client_ids, [&](ClientId client_id) {
+    return std::ranges::none_of(term_.state.clients.at(client_id).layout_ids, holds_space);
+  });
+  return client_ids;
+}
+
 void SpaceService::recall_grants(ServerId server_id) {
   const ClusterTime now = term_.get_time();
-  const std::vector<ServerId> server_ids = ledger_.list_sharing_servers(server_id);
-  for (const ServerId id : server_ids) ledger_.extend_recall(id, now);
-  if (now < next_recall_time_) return;
-  next_recall_time_ = now + kRecallInterval.count();
-  absl::btree_map<LayoutId, ClientId> layouts;
-  for (const auto& [layout_id, grant] : grants_) {
-    if (grant.amount.base_bytes() == 0 && grant.amount.stripes().empty()) continue;
-    if (server_ids.size() > 1 || is_charged_to(*ledger_.find_file(grant.file_id), server_id)) {
-      layouts.emplace(layout_id, grant.client_id);
-    }
+  for (const ServerId id : ledger_.list_sharing_servers(server_id)) {
+    ledger_.extend_recall(id, now);
+    short_server_ids_.insert(id);
   }
-  send_space_recalls(sessions_, layouts);
+  if (recall_scope_.get_task_count() == 0) recall_scope_.spawn(run_recalls());
+}
+
+Task<> SpaceService::run_recalls() {
+  pb::SpaceRecall::Request recall;
+  recall.set_needs_no_answer(true);
+  co_await sleep_for(term_.runtime, 0s);  // The request that has found the shortage ends first.
+  while (!short_server_ids_.empty()) {
+    auto layouts = co_await select_recalls(std::exchange(short_server_ids_, {}));
+    co_await send_space_recalls(term_.runtime, sessions_, std::move(layouts), recall);
+    co_await sleep_for(term_.runtime, kRecallInterval);
+  }
+}
+
+Task<absl::btree_map<LayoutId, ClientId>> SpaceService::select_recalls(
+    absl::btree_set<ServerId> server_ids) {
+  absl::btree_map<LayoutId, ClientId> layouts;
+  for (auto position = grants_.begin(); position != grants_.end();) {
+    const ClusterTime now = term_.get_time();
+    for (size_t count = 0; count < kGrantsPerRecallStep && position != grants_.end(); ++count) {
+      auto& [layout_id, grant] = *position++;
+      if (now < grant.next_recall_time || is_empty_amount(grant.amount)) continue;
+      const SpaceLedger::FileSpace& file = *ledger_.find_file(grant.file_id);
+      if (std::ranges::none_of(server_ids, [&](ServerId id) { return is_charged_to(file, id); })) {
+        continue;
+      }
+      const Duration interval = grant.amount.base_bytes() > 0
+                                    ? kBaseRecallInterval
+                                    : term_.options.lease / kRecallsPerLease;
+      grant.next_recall_time = now + interval.count();
+      layouts.emplace_hint(layouts.end(), layout_id, grant.client_id);
+    }
+    if (position == grants_.end()) break;
+    const LayoutId next_layout_id = position->first;
+    co_await sleep_for(term_.runtime, kRecallStepInterval);
+    position = grants_.lower_bound(next_layout_id);
+  }
+  co_return layouts;
 }
 
 void SpaceService::start_commit_round() {
   absl::btree_map<LayoutId, ClientId> layouts;
-  for (const auto& [layout_id, grant] : grants_) layouts.emplace(layout_id, grant.client_id);
+  for (const auto& [layout_id, grant] : grants_)
+    layouts.emplace_hint(layouts.end(), layout_id, grant.client_id);
   commit_round_.start_round(std::move(layouts));
 }
 
@@ -499,14 +601,14 @@ std::optional<ServerId> SpaceService::find_move_target(const File& file, ServerI
 }
 
 bool SpaceService::is_replacement_syncing(const File& file, ServerId server_id) const {
-  const auto is_syncing = [&](const ReplicaPlacement& replica) {
+  const auto is_replacement = [&](const ReplicaPlacement& replica) {
     const RegisteredServer& server = servers_.get_server(replica.server_id);
-    return replica.server_id != server_id && replica.state == pb::REPLICA_SYNCING &&
-           server.is_up() && !server.report.is_full();
+    return replica.server_id != server_id && replica.is_writable() && server.is_up() &&
+           !server.report.is_full();
   };
   return std::ranges::any_of(file.placement.stripes.find_stripes(server_id), [&](uint32_t stripe) {
     const StripePlacement placement = file.placement.stripes[stripe];
-    return std::ranges::count_if(placement.replicas, is_syncing) >= file.get_replica_count();
+    return std::ranges::count_if(placement.replicas, is_replacement) >= file.get_replica_count();
   });
 }
 

@@ -101,11 +101,17 @@ std::optional<ServerId> SpareSelector::find_absent_spare(const File& file, Serve
 void SpareSelector::select_spares(const File& file, uint64_t added_bytes) {
   if (file.stripes.size() > 1 || file.get_replica_count() < 2) return;
   const SpaceLedger::FileSpace& space = *ledger_.find_file(file.id);
-  Demand demand{.byte_count = static_cast<int64_t>(added_bytes), .min_free_bytes = UINT64_MAX};
+  // A full server that the file is leaving must not make other full servers count as spares.
+  std::vector<uint64_t> free_bytes;
+  free_bytes.reserve(space.replica_counts.size());
   for (const auto [mirror_id, count] : space.replica_counts) {
-    demand.min_free_bytes = std::min(
-        demand.min_free_bytes, ledger_.get_server(mirror_id).free_bytes / kMirrorBytesPerSpareByte);
+    free_bytes.push_back(ledger_.get_server(mirror_id).free_bytes);
   }
+  std::ranges::sort(free_bytes, std::greater());
+  free_bytes.resize(std::min<size_t>(free_bytes.size(), file.get_replica_count()));
+  const Demand demand{
+      .byte_count = static_cast<int64_t>(added_bytes),
+      .min_free_bytes = free_bytes.empty() ? 0 : free_bytes.back() / kMirrorBytesPerSpareByte};
   std::vector<ServerId> spare_ids;
   for (const SpaceLedger::ReplicaCount mirror : space.replica_counts) {
     const auto is_replacement = [&](ServerId spare_id) {

@@ -64,8 +64,8 @@ MUTATIONS = {
     ),
     # A client counts as silent, and so can be evicted, while its tickets are valid.
     "silence_wait": Mutation(
-        [Edit("src/metadata/layout/lease_timers.cpp", "term_.get_ticket_horizon() -",
-              "term_.get_time() -")],
+        [Edit("src/metadata/layout/lease_timers.cpp", "(silence_clock_) + ticket_duration",
+              "(silence_clock_) + 0 * ticket_duration")],
         "SILENCE_WAIT",
     ),
     # A client that has renewed still counts as silent in the next term.

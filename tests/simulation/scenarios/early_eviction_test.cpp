@@ -1,0 +1,111 @@
+// A lease or a layout ends early only for a request that conflicts with it and still waits, and
+// only in time in which the metadata server could hear its holder.
+#include "protocol/migration.pb.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace leasefs::simulation {
+namespace {
+
+class EarlyEvictionScenario : public Scenario {
+ protected:
+  EarlyEvictionScenario() : Scenario(/*eviction_timeout=*/120s) {}
+
+  // Returns the file's only writer, which has an uncommitted write.
+  Client& add_holder() {
+    Client& holder = add_client();
+    EXPECT_THAT(run_task(holder.write_text(0, "first")), is_ok());
+    return holder;
+  }
+  Client& add_unreachable_holder() {
+    Client& holder = add_holder();
+    set_blocked_from_metadata_servers(holder.machine, true);
+    return holder;
+  }
+  void expect_saved_write(Client& holder) {
+    set_blocked_from_metadata_servers(holder.machine, false);
+    EXPECT_THAT(run_task(holder.file->close_file()), is_ok());
+    EXPECT_EQ(read_file(), "first");
+    EXPECT_EQ(describe_layout().attributes().lost_transaction_count(), 0);
+  }
+  static Task<> open_in_process(Client& client) {
+    std::ignore = co_await client.machine.get_session()->open(make_open_request(kPath, true));
+  }
+  static Task<Status> migrate_file(Client& client) {
+    CO_RETURN_IF_ERROR(co_await client.machine.get_session()->migrate_file(
+        {.location = client::make_location(kPath), .settings = "mirrors=3"}));
+    co_return Status();
+  }
+};
+
+TEST_F(EarlyEvictionScenario, KilledRequesterEvictsNobody) {
+  Client& holder = add_unreachable_holder();
+  Client& requester = connect_client();
+  requester.machine.spawn_task(open_in_process(requester));
+  simulator.run_for(kLease - 1s);
+  requester.machine.crash_process();
+  simulator.run_for(3 * kLease);
+  expect_saved_write(holder);
+}
+
+TEST_F(EarlyEvictionScenario, LaterRequesterWaitsItsOwnLease) {
+  add_unreachable_holder();
+  Client& first = connect_client();
+  first.machine.spawn_task(open_in_process(first));
+  simulator.run_for(kLease / 2);
+  auto open = start_task(open_file(connect_client()), 1s);
+  first.machine.crash_process();
+  simulator.run_for(kLease - 2s);
+  EXPECT_FALSE(open.is_ready());
+  EXPECT_THAT(run_task(std::move(open), 2s), is_ok());
+}
+
+TEST_F(EarlyEvictionScenario, ServerThatHearsNoClientEvictsNobody) {
+  Client& holder = add_unreachable_holder();
+  Client& requester = connect_client();
+  auto open = start_task(open_file(requester), 1s);
+  set_blocked_from_metadata_servers(requester.machine, true);
+  simulator.run_for(3 * kLease);
+  set_blocked_from_metadata_servers(requester.machine, false);
+  simulator.run_for(kLease / 2);
+  expect_saved_write(holder);
+  EXPECT_THAT(run_task(std::move(open)), is_ok());
+}
+
+TEST_F(EarlyEvictionScenario, UnreachableRequesterDoesNotBlockTheNextOne) {
+  add_unreachable_holder();
+  Client& first = connect_client();
+  auto exclusive_open = start_task(open_file(first, pb::IOMODE_WRITE, /*truncates=*/true), 1s);
+  set_blocked_from_metadata_servers(first.machine, true);
+  EXPECT_THAT(run_task(open_file(connect_client()), 2 * kLease), is_ok());
+}
+
+TEST_F(EarlyEvictionScenario, PauseOfTheOnlyServerRevokesNothing) {
+  MetadataMachine& active = *cluster.find_active_server();
+  for (const auto& server : cluster.get_metadata_machines()) {
+    if (server.get() != &active) server->crash_process();
+  }
+  Client& holder = add_unreachable_holder();
+  auto recall = start_task(recall_file(), 1s);
+  active.get_node().set_paused(true);
+  simulator.run_for(kLease + 2s);
+  active.get_node().set_paused(false);
+  simulator.run_for(kLease / 2);
+  expect_saved_write(holder);
+  EXPECT_THAT(run_task(std::move(recall)), is_ok());
+}
+
+TEST_F(EarlyEvictionScenario, MigrationWaitsForAWriterThatStallsAtItsRecall) {
+  Client& holder = add_holder();
+  hold_frames<pb::LayoutRecall>(holder, rpc::FrameKind::kRequest);
+  auto migration = start_task(migrate_file(connect_client()), 0s);
+  ASSERT_TRUE(
+      simulator.run_until([&] { return cluster.get_network().get_held_frame_count() > 0; }, 60s));
+  set_blocked_from_metadata_servers(holder.machine, true);
+  release_frames();
+  simulator.run_for(4 * kLease);
+  expect_saved_write(holder);
+  EXPECT_THAT(run_task(std::move(migration)), is_ok());
+}
+
+}  // namespace
+}  // namespace leasefs::simulation
