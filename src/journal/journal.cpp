@@ -113,7 +113,8 @@ class Journal::Implementation {
 
   void save_snapshot_if_due() {
     const LogPosition& position = replayer_.get_position();
-    if (replayer_.is_between_records() && snapshotter_->is_due_on_standby(position)) {
+    if (replayer_.is_between_records() && state_machine_.can_serialize_state() &&
+        snapshotter_->is_due_on_standby(position)) {
       snapshotter_->start_saving(position, snapshotter_->capture_state(state_machine_));
     }
   }

@@ -21,6 +21,8 @@ class StateMachine {
   virtual Status apply_record(std::string_view record) = 0;
   // Called on standbys too, and through JournalOptions::start_capture.
   virtual std::string serialize_state() = 0;
+  // False while the state depends on more than serialize_state() would save. Only a standby asks.
+  [[nodiscard]] virtual bool can_serialize_state() const { return true; }
   // Replaces the whole state. Empty `bytes` stand for the initial state.
   virtual Status restore_state(std::string_view bytes) = 0;
 

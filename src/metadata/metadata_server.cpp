@@ -65,6 +65,10 @@ class JournaledServer final : public MetadataServer, private journal::StateMachi
     return state_.legacy.check_exact();
   }
   std::string serialize_state() override { return serialize_snapshot(state_); }
+  // The first record of this format converts the state of an earlier one.
+  [[nodiscard]] bool can_serialize_state() const override {
+    return state_.format_version == kFormatVersion;
+  }
   Status restore_state(std::string_view bytes) override {
     RETURN_IF_ERROR(restore_snapshot(bytes, state_));
     return state_.legacy.check_exact();

@@ -28,6 +28,7 @@ void append_stripe_records(std::span<const StripeRecord> records, pb::StripeReco
   message.set_stripe_unit(records.back().stripe_unit);
   message.set_stripe_count(records.back().stripe_count);
   message.set_file_version(records.back().file_version);
+  message.set_migrated_file_id(records.back().migrated_file_id);
 }
 
 Result<std::vector<StripeRecord>> decode_stripe_records(const pb::StripeRecords& message) {
@@ -49,7 +50,7 @@ Result<std::vector<StripeRecord>> decode_stripe_records(const pb::StripeRecords&
          message.second_operands(index), message.stripe_unit(),
          static_cast<uint16_t>(message.stripe_count()),
          static_cast<uint16_t>(has_restore_numbers ? message.restore_numbers(index) : 0),
-         message.file_version()});
+         message.file_version(), message.migrated_file_id()});
   }
   return records;
 }

@@ -17,6 +17,8 @@ namespace leasefs {
 // |          |                 |                | and tickets below the epoch are refused.        |
 // The COMMIT of a finished transaction, and a TRUNCATE whose epoch is not above that of the last
 // one, only advance the version. Metadata formats 3 to 5 record a growth as a TRUNCATE of epoch 0.
+// A LEGACY_COMMIT is a COMMIT from before metadata format 8, which a replica may have applied under
+// a lower version; see metadata/state/legacy_records.h.
 struct StripeRecord {
   pb::RecordKind kind = pb::RECORD_COMMIT;
   uint32_t batch_count = 0;
@@ -31,7 +33,12 @@ struct StripeRecord {
   // The sum of the versions of the file's stripes when the metadata server sent the record, or 0.
   // It is not journaled, and may differ between replicas.
   uint64_t file_version = 0;
+  // The file whose content a migration has moved to this storage id, or 0. It is not journaled.
+  FileId migrated_file_id = 0;
 
+  [[nodiscard]] bool is_commit() const {
+    return kind == pb::RECORD_COMMIT || kind == pb::RECORD_LEGACY_COMMIT;
+  }
   bool operator==(const StripeRecord&) const = default;
 };
 

@@ -15,7 +15,7 @@ from support.releases import RELEASES, get_release_binary
 
 CHECKPOINT_COMMAND = ("bench", "checkpoint", "--clients=8", "--size=64M", "--pattern=strided",
                       "--seed=5")
-VERSION_MESSAGE = re.compile(r"the peer has protocol version 1, and this program has version \d")
+VERSION_MESSAGE = re.compile(r"the peer has protocol version \d, and this program has version \d")
 
 
 @pytest.mark.parametrize("release", RELEASES)

@@ -6,7 +6,7 @@ import pytest
 
 from support.build import BINARY, REPOSITORY
 
-RELEASES = ("abdb37c", "8280f62", "071fcf7")
+RELEASES = ("abdb37c", "8280f62", "071fcf7", "3661baf9")
 
 
 def get_release_binary(commit: str) -> Path:

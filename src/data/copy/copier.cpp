@@ -47,6 +47,8 @@ struct Copier::Round {
   Replica::CopyRound result;
   StoredExtents corrupt_extents;
   bool has_extents = false;  // The sessions include the visible extents.
+  // The replica is at an ambiguous record, and no peer has shown later content so far.
+  bool may_have_latest_content = target.replica.is_next_record_ambiguous();
   std::deque<Source> opened_sources;
   size_t uncopied_peer_count = 0;  // Peers whose batches were not copied,
   size_t uncopied_up_count = 0;    // and those of them that are up.
@@ -254,6 +256,9 @@ Task<Status> Copier::copy_from_mirrors(Round& round, size_t peer_count) {
     }
   }
   round.result.has_exhausted_peers = exhausted_peer_count == peer_count;
+  round.result.has_latest_content = round.may_have_latest_content &&
+                                    round.result.has_exhausted_peers &&
+                                    !round.result.may_have_missed_bytes;
   co_return status;
 }
 
@@ -393,7 +398,11 @@ Task<Status> Copier::copy_from_peer(Round& round, Source source) {
   if (!has_replica || !round.has_extents) co_return Status();
 
   CO_ASSIGN_OR_RETURN(RecordSummary summary, decode_summary(reply.summary()));
-  if (replica.is_behind() && summary.version > store.get_version()) {
+  if (round.may_have_latest_content && summary.version <= store.get_version()) {
+    CO_ASSIGN_OR_RETURN(const bool is_peer_later, co_await session.has_later_content(summary));
+    round.may_have_latest_content = !is_peer_later;
+  } else if (replica.is_behind() && summary.version > store.get_version()) {
+    round.may_have_latest_content = false;
     co_await free_abandoned_segments(round.job);
     CO_RETURN_IF_ERROR(co_await session.copy_committed_state(std::move(summary), round.job.staged));
     round.corrupt_extents = co_await store.find_corrupt_extents();

@@ -31,6 +31,16 @@ void replace_lost_extents(const ReplicaImage& local, ExtentIndex& index) {
   for (const StoredExtent& extent : matches) index.relocate(extent);
 }
 
+// Sets `is_found` if a byte of `page` is missing in `index`, or has a lower rank there.
+Task<Status> find_later_extent(StoredExtents page, const ExtentIndex& index, bool& is_found) {
+  for (const StoredExtent& extent : page) {
+    StoredExtents parts = index.find_extents(extent.get_range());
+    std::erase_if(parts, [&](const auto& part) { return part.get_rank() < extent.get_rank(); });
+    is_found |= get_total_length(parts) < extent.length;
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Status> CopySession::copy_batches() {
@@ -183,6 +193,17 @@ Task<Status> CopySession::transfer_extents(StoredExtents extents, ExtentIndex& f
   for (const StoredExtent& extent : extents) fetched.insert(extent);
   target_.count_copied_bytes(byte_count);
   co_return Status();
+}
+
+Task<Result<bool>> CopySession::has_later_content(const RecordSummary& summary) {
+  const uint64_t own_epoch = target_.store.get_state().get_summary().min_epoch;
+  if (summary.min_epoch != own_epoch) co_return summary.min_epoch > own_epoch;
+  const ReplicaStore::View view = co_await target_.store.get_view();
+  bool has_later_extent = false;
+  CO_RETURN_IF_ERROR(co_await peer_.list_extents([&](StoredExtents page, const auto& /*reply*/) {
+    return find_later_extent(std::move(page), *view.index, has_later_extent);
+  }));
+  co_return has_later_extent;
 }
 
 Task<Status> CopySession::repair_extents(StoredExtents extents) {

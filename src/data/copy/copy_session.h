@@ -20,6 +20,10 @@ class CopySession {
   // Replaces visible extents whose stored bytes are corrupt, as far as the peer has them.
   Task<Status> repair_extents(StoredExtents extents);
 
+  // True if the peer, which has `summary`, has applied a truncate or a commit that the store lacks.
+  // It compares the content, and not the versions.
+  Task<Result<bool>> has_later_content(const RecordSummary& summary);
+
   // True if the peer has refused bytes that it might supply later.
   [[nodiscard]] bool may_have_missed_bytes() const { return may_have_missed_bytes_; }
 

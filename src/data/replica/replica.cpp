@@ -241,10 +241,29 @@ void Replica::apply_queued_records() {
   }
   auto next = queued_records_.upper_bound(store_->get_version());
   while (next != queued_records_.end() && next->first == store_->get_version() + 1 &&
-         store_->apply_record(next->second)) {
+         apply_record(next->second)) {
     ++next;
   }
   queued_records_.erase(queued_records_.begin(), next);
+}
+
+// A replica in sync has stored every batch of a commit, and only the commit's record removes them.
+// So it has applied an ambiguous record. Any other replica copies from one with the latest content.
+bool Replica::apply_record(StripeRecord record) {
+  const bool had_all_batches =
+      last_round_.has_latest_content ||
+      (assignment_.state == pb::REPLICA_IN_SYNC && store_->get_corrupt_region_count() == 0);
+  if (had_all_batches && store_->get_state().is_ambiguous(record)) {
+    // Saved as padding, so that a replay of the log needs no such decision.
+    record.kind = pb::RECORD_COMMIT;
+    record.first_operand = record.second_operand = record.batch_count = 0;
+  }
+  return store_->apply_record(record);
+}
+
+bool Replica::is_next_record_ambiguous() const {
+  const auto next = queued_records_.find(version_ + 1);
+  return store_ && next != queued_records_.end() && store_->get_state().is_ambiguous(next->second);
 }
 
 void Replica::publish_state() {

@@ -116,7 +116,11 @@ class Replica {
     // An I/O error or a disk that is not in use may hide further bytes.
     bool may_have_missed_bytes = false;
     bool is_disk_full = false;  // It has failed for that reason, and no space is being reclaimed.
+    // It has started at an ambiguous record, and no peer has applied a commit that this one lacks.
+    bool has_latest_content = false;
   };
+  // True if the next record is one for which ReplicaState::is_ambiguous() holds.
+  [[nodiscard]] bool is_next_record_ambiguous() const;
   [[nodiscard]] bool needs_copy() const;
   [[nodiscard]] bool is_copy_urgent() const;
   [[nodiscard]] bool is_behind() const { return version_ < assignment_.version; }
@@ -187,6 +191,7 @@ class Replica {
   // Applies the queued records that can be applied and publishes any change.
   void refresh();
   void apply_queued_records();
+  bool apply_record(StripeRecord record);
   void publish_state();
 
   ReplicaContext& context_;

@@ -114,13 +114,32 @@ uint64_t RecordSummary::get_finished_transaction(LayoutId layout_id) const {
   return found == finished_transactions.end() ? 0 : found->second;
 }
 
+// A layout is forgotten while kMaxLayoutCount higher ones are known. Those may be aborted later.
+bool RecordSummary::may_have_forgotten(LayoutId layout_id) const {
+  if (version <= kMaxLayoutCount || get_finished_transaction(layout_id) != 0) return false;
+  uint64_t higher_count =
+      std::distance(finished_transactions.upper_bound(layout_id), finished_transactions.end());
+  for (auto range = aborted_ranges.upper_bound(layout_id); range != aborted_ranges.end(); ++range) {
+    higher_count += range->second - range->first + 1;
+  }
+  return higher_count >= kMaxLayoutCount;
+}
+
+bool ReplicaState::is_ambiguous(const StripeRecord& record) const {
+  if (record.kind != pb::RECORD_LEGACY_COMMIT) return false;
+  const auto next = batches_.lower_bound({record.first_operand, record.second_operand, 0});
+  const bool has_batch = next != batches_.end() && next->first.layout_id == record.first_operand &&
+                         next->first.transaction == record.second_operand;
+  return !has_batch && summary_.may_have_forgotten(record.first_operand);
+}
+
 void ReplicaState::add_batch(BatchPointer batch) {
   const BatchId id = batch->id;
   if (!is_finished(id)) batches_.insert_or_assign(id, std::move(batch));
 }
 
 bool ReplicaState::apply_record(const StripeRecord& record, std::vector<IndexChange>& changes) {
-  if (record.kind == pb::RECORD_COMMIT) {
+  if (record.is_commit()) {
     if (!is_finished({record.first_operand, record.second_operand}) &&
         !commit_batches(record, changes)) {
       return false;
@@ -140,6 +159,7 @@ bool ReplicaState::apply_record(const StripeRecord& record, std::vector<IndexCha
     summary_.stripe_count = record.stripe_count;
   }
   if (record.file_version != 0) summary_.file_version = record.file_version;
+  summary_.migrated_file_id = record.migrated_file_id;
   ++summary_.version;
   return true;
 }

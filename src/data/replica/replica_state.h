@@ -52,8 +52,7 @@ void apply_index_changes(const std::vector<IndexChange>& changes, ExtentIndex& i
 // every replica, except for `file_version` and `aborted_ends`.
 struct RecordSummary {
   static constexpr uint64_t kAborted = UINT64_MAX;
-  // Beyond this count the oldest layouts are forgotten. That only lets a duplicate batch of such a
-  // layout occupy space.
+  // Beyond this count the oldest layouts are forgotten; see may_have_forgotten().
   static constexpr size_t kMaxLayoutCount = 65536;
 
   uint64_t version = 0;
@@ -64,6 +63,7 @@ struct RecordSummary {
   uint32_t stripe_unit = 0;
   uint32_t stripe_count = 0;
   uint64_t file_version = 0;
+  FileId migrated_file_id = 0;  // From the last record.
   // The last committed transaction of each layout.
   absl::btree_map<LayoutId, uint64_t> finished_transactions;
   absl::btree_map<LayoutId, LayoutId> aborted_ranges;  // First to last id; disjoint.
@@ -75,6 +75,8 @@ struct RecordSummary {
 
   // Returns kAborted for an aborted layout.
   [[nodiscard]] uint64_t get_finished_transaction(LayoutId layout_id) const;
+  // True if the layout may have a record although get_finished_transaction() returns 0.
+  [[nodiscard]] bool may_have_forgotten(LayoutId layout_id) const;
 };
 
 class ReplicaState {
@@ -91,6 +93,8 @@ class ReplicaState {
   [[nodiscard]] uint64_t get_version() const { return summary_.version; }
   // True if the transaction of `id` was committed or aborted.
   [[nodiscard]] bool is_finished(BatchId id) const;
+  // True for a LEGACY_COMMIT that the replica has either applied and forgotten, or has no batch of.
+  [[nodiscard]] bool is_ambiguous(const StripeRecord& record) const;
   [[nodiscard]] const absl::btree_map<BatchId, BatchPointer>& get_uncommitted_batches() const {
     return batches_;
   }

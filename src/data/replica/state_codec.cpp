@@ -252,6 +252,7 @@ pb::RecordSummary encode_summary(const RecordSummary& summary) {
   message.set_stripe_unit(summary.stripe_unit);
   message.set_stripe_count(summary.stripe_count);
   message.set_file_version(summary.file_version);
+  message.set_migrated_file_id(summary.migrated_file_id);
   if (summary.lost_extents) *message.mutable_lost_writes() = summary.lost_extents->encode();
   for (const auto& [layout_id, transaction] : summary.finished_transactions) {
     message.add_layout_ids(layout_id);
@@ -280,7 +281,8 @@ Result<RecordSummary> decode_summary(const pb::RecordSummary& message) {
                         .restore_number = message.restore_number(),
                         .stripe_unit = message.stripe_unit(),
                         .stripe_count = message.stripe_count(),
-                        .file_version = message.file_version()};
+                        .file_version = message.file_version(),
+                        .migrated_file_id = message.migrated_file_id()};
   for (int i = 0; i < message.layout_ids_size(); ++i) {
     summary.finished_transactions[message.layout_ids(i)] = message.finished_transactions(i);
   }

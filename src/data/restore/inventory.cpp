@@ -32,6 +32,7 @@ void encode_replica_state(const ReplicaState& state, pb::InventoryEntry& entry) 
   entry.set_stripe_unit(summary.stripe_unit);
   entry.set_stripe_count(summary.stripe_count);
   entry.set_file_version(summary.file_version);
+  entry.set_migrated_file_id(summary.migrated_file_id);
   entry.set_last_layout_id(get_last_layout_id(summary));
   entry.set_truncate_epoch(summary.min_epoch);
   entry.set_truncate_size(summary.truncate_size);
@@ -85,7 +86,8 @@ Task<Status> describe_replica(RoutedReplica source, std::vector<StripingConstrai
   entry->set_has_later_record(std::ranges::any_of(
       std::ranges::equal_range(request.writers(), key.file_id, {}, &pb::BackupWriter::file_id),
       [&](const pb::BackupWriter& writer) {
-        return summary.get_finished_transaction(writer.layout_id()) > writer.last_transaction();
+        return summary.get_finished_transaction(writer.layout_id()) > writer.last_transaction() ||
+               summary.may_have_forgotten(writer.layout_id());
       }));
   co_await source.disk->get_storage().process_extents(
       extent_count, [entry, constraints, image = std::move(image)] {

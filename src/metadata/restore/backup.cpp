@@ -97,6 +97,9 @@ Result<std::string> prepare_restored_state(const journal::Backup& backup,
   for (const std::string& record : backup.records()) {
     RETURN_IF_ERROR(apply_serialized_record(state, record));
   }
+  stored::Record upgrade;  // Converts the state of an earlier format.
+  upgrade.set_format_version(kFormatVersion);
+  RETURN_IF_ERROR(apply_record(state, upgrade));
   const uint32_t previous_number = state.settings.restore().number();
   if (restore.number() <= previous_number || restore.number() > kMaxRestoreNumber) {
     return make_error(ErrorCode::kInvalidArgument,

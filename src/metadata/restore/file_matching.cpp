@@ -31,11 +31,11 @@ uint64_t count_uncommitted_batches(const pb::InventoryEntry& entry) {
 bool has_unrecorded_batches(const pb::InventoryEntry& entry,
                             std::span<const StripeRecord> records) {
   return std::cmp_greater(entry.uncommitted_size(),
-                          std::ranges::count(records, pb::RECORD_COMMIT, &StripeRecord::kind));
+                          std::ranges::count_if(records, &StripeRecord::is_commit));
 }
 
 bool has_committed_batches(const pb::InventoryEntry& entry, const StripeRecord& record) {
-  if (record.kind != pb::RECORD_COMMIT || record.batch_count == 0) return true;
+  if (!record.is_commit() || record.batch_count == 0) return true;
   const auto get_key = [](const pb::UncommittedTransaction& stored) {
     return std::pair(stored.layout_id(), stored.transaction());
   };
@@ -304,9 +304,11 @@ void FileMatcher::compare_stripe(const File& file, uint32_t index,
     if (keeps_version ? is_matching(file, entry) && entry.version() <= stripe.version
                       : get_replica_rank(replica) == get_replica_rank(best)) {
       // A later backup may commit the batches of the best replica, so a repair must copy that one.
+      // Below its version, is_matching() cannot check the batches of a padded stripe.
       const bool lacks_batches =
-          entry.version() == best->entry.version() &&
-          count_uncommitted_batches(entry) < count_uncommitted_batches(best->entry);
+          entry.version() == best->entry.version()
+              ? count_uncommitted_batches(entry) < count_uncommitted_batches(best->entry)
+              : std::ranges::any_of(records, is_padding);
       add_replica(lacks_batches ? pb::REPLICA_RETIRED : pb::REPLICA_IN_SYNC);
     } else if (entry.version() == 0 ||
                get_history_number(entry) == get_history_number(best->entry)) {

@@ -56,6 +56,7 @@ void RecordEncoder::finish_file(const File& file, pb::FileUpdate& update) {
     pb::StripeRecords message;
     append_stripe_records(rows_, message);
     message.set_file_version(sum_stripe_versions(file));
+    if (file.foreign_storage_id != 0) message.set_migrated_file_id(file.id);
     message.SerializeToString(&serialized.bytes);
     serialized.rows.swap(rows_);
   }

@@ -49,6 +49,7 @@ void RecordApplier::count_unlisted_records(const stored::Mutation& mutation) {
   if (mutation.has_report_loss()) add_records(mutation.report_loss().file_id(), kLossRecordCount);
   if (mutation.has_flush_aborts()) {
     add_records(mutation.flush_aborts(), kLossRecordCount + kPermissionRecordCount);
+    legacy.unlisted_records[mutation.flush_aborts()].has_flushed_aborts = true;
   }
   const Layout* layout =
       mutation.has_commit() ? state_.find_layout(mutation.commit().layout_id()) : nullptr;
@@ -107,6 +108,46 @@ bool RecordApplier::trim_padded_stripe(File& file, uint32_t index, uint64_t vers
   }
   stripe.version = version + stripe.records.size();
   return true;
+}
+
+void RecordApplier::append_padding(File& file, const LegacyReplay::UnlistedRecords& unlisted) {
+  const auto first_row = static_cast<uint32_t>(file.record_table.size());
+  for (uint32_t index = 0; index < file.stripes.size(); ++index) {
+    const auto* padded = find_value(state_.legacy.padded_stripes, std::pair(file.id, index));
+    const uint64_t padding_count = padded != nullptr ? padded->padding_count : 0;
+    if (padding_count >= unlisted.max_count ||
+        (file.stripes[index].version == 0 && !unlisted.has_flushed_aborts)) {
+      continue;
+    }
+    const uint64_t count = unlisted.max_count - padding_count;
+    file.record_table.resize(std::max<size_t>(file.record_table.size(), first_row + count));
+    change_stripe(file, index, [&] { file.stripes.edit_element(index).version += count; });
+    std::vector<PendingRecord>& records = file.stripes.edit_element(index).records;
+    for (uint32_t row = first_row; row < first_row + count; ++row) records.push_back({row});
+    state_.file_ids_with_records.set_membership(file.id, true);
+  }
+}
+
+void RecordApplier::finish_legacy_replay(uint32_t previous_version) {
+  if (record_.format_version() < kFirstRestoreNumberFormatVersion) return;
+  convert_legacy_losses();
+  if (record_.format_version() < kFirstLegacyCommitFormatVersion || previous_version < 3 ||
+      previous_version >= kFirstLegacyCommitFormatVersion) {
+    return;
+  }
+  // A snapshot of version 6 or 7 does not say which of its records an upgrade has repeated.
+  state_.file_ids_with_records.visit_ids([&](FileId file_id) {
+    for (StripeRecord& record : state_.files.at(file_id).record_table) {
+      if (record.is_commit() && !is_padding(record)) record.kind = pb::RECORD_LEGACY_COMMIT;
+    }
+  });
+  if (has_unlisted_stripe_records(previous_version)) {
+    for (const auto& [file_id, unlisted] : state_.legacy.unlisted_records) {
+      if (File* file = find_value(state_.files, file_id)) append_padding(*file, unlisted);
+    }
+  }
+  state_.legacy.unlisted_records.clear();
+  state_.legacy.padded_stripes.clear();
 }
 
 // Later records of the journal may name the replica, so it must join the placement.

@@ -116,6 +116,9 @@ class RecordApplier {
   void pad_legacy_stripe(File& file, uint32_t index, Stripe& stripe);
   // Returns false, and changes nothing, unless the stripe is padded.
   bool trim_padded_stripe(File& file, uint32_t index, uint64_t version);
+  // Call it before the first record of a later format than `previous_version`.
+  void finish_legacy_replay(uint32_t previous_version);
+  void append_padding(File& file, const LegacyReplay::UnlistedRecords& unlisted);
   Status adopt_legacy_replica(const stored::LegacyAdoption& change);
 
   // loss_state.cpp: is_incomplete and may_be_incomplete.
@@ -132,6 +135,13 @@ class RecordApplier {
   // loss_migration.cpp: the same for earlier format versions.
   void load_losses(File& file, const stored::File& message);
   Status set_lost_ranges(const stored::SetLostRanges& change);
+  // Call it before `mutation` is applied.
+  void replay_legacy_losses(const stored::Mutation& mutation);
+  void replay_legacy_removals(const absl::btree_set<LayoutId>& layout_ids,
+                              stored::RemoveLayout removal);
+  LegacyLosses* find_legacy_losses(FileId file_id);
+  void convert_legacy_losses();
+  void import_losses(File& file, const LegacyLosses& legacy);
   // Stored bytes in `ranges` count as lost if their stamp is below `stamp`.
   void import_lost_ranges(File& file, const RangeSet& ranges, ClusterTime stamp);
 

@@ -65,7 +65,6 @@ Result<Effects> apply_record(State& state, const stored::Record& record) {
                       "the record has format version {}; this program reads 1 to {}",
                       record.format_version(), kFormatVersion);
   }
-  state.format_version = record.format_version();
   return RecordApplier(state, record).apply_mutations();
 }
 
@@ -152,9 +151,12 @@ uint32_t clear_set_id_bits(uint32_t mode) {
 }
 
 Result<Effects> RecordApplier::apply_mutations() && {
+  const uint32_t previous_version = std::exchange(state_.format_version, record_.format_version());
+  if (previous_version < record_.format_version()) finish_legacy_replay(previous_version);
   state_.next_id = std::max(state_.next_id, record_.next_id());
   for (const stored::Mutation& mutation : record_.mutations()) {
     count_unlisted_records(mutation);
+    replay_legacy_losses(mutation);
     RETURN_IF_ERROR(apply_mutation(mutation));
   }
   for (FileId file_id : deletion_candidates_) RETURN_IF_ERROR(delete_inode_if_unused(file_id));

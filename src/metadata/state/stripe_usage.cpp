@@ -69,7 +69,8 @@ uint64_t bound_degraded_ring_stripes(const State& state, const File& file,
 StripeContent get_stripe_content(const File& file, uint32_t stripe) {
   const Stripe& state = file.stripes[stripe];
   const auto is_commit = [&](PendingRecord record) {
-    return file.record_table[record.row].kind == pb::RECORD_COMMIT;
+    const StripeRecord& row = file.record_table[record.row];
+    return row.is_commit() && !is_padding(row);
   };
   if (state.get_trimmed_version() > 0 || std::ranges::any_of(state.records, is_commit)) {
     return StripeContent::kCommitted;

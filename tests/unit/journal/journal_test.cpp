@@ -57,6 +57,7 @@ class Server final : public StateMachine {
     ++snapshot_count_;
     return state_;
   }
+  [[nodiscard]] bool can_serialize_state() const override { return !state_.ends_with("legacy;"); }
   Status restore_state(std::string_view bytes) override {
     state_ = bytes;
     return {};
@@ -341,6 +342,16 @@ TEST(JournalTest, LeaderLeavesSnapshotsToStandbys) {
   cluster.simulator.run_for(60s);
   EXPECT_LT(cluster.store.get_entry_count(), 50);
   EXPECT_EQ(leader.get_snapshot_count(), 0);
+}
+
+TEST(JournalTest, StandbyTakesNoSnapshotOfAStateThatCannotBeSerialized) {
+  Cluster cluster({.snapshot_entry_count = 10});
+  Server& leader = cluster.wait_for_leader();
+  cluster.commit_record(leader, "legacy");
+  cluster.simulator.run_for(60s);
+  for (const Server& server : cluster.servers) {
+    EXPECT_EQ(server.get_snapshot_count() > 0, &server == &leader);
+  }
 }
 
 TEST(JournalTest, StandbyTakesNoSnapshotWithinARecord) {

@@ -235,6 +235,101 @@ TEST(SnapshotTest, StripeRecordsOfFormatVersion5StayAfterAPaddingWhileATrimMayEx
   EXPECT_TRUE(has_error(state.legacy.check_exact(), ErrorCode::kNotSupported));
 }
 
+// The state of kRecordText, with all records trimmed at version 10.
+class LegacyReplayTest : public testing::Test {
+ protected:
+  LegacyReplayTest() {
+    EXPECT_TRUE(apply_serialized_record(state_, serialize_record(kRecordText)));
+    apply_mutation("trim_records { file_id: 5 stripes: 0 versions: 10 }");
+  }
+  void apply_mutation(const std::string& mutation, uint32_t format_version = 5) {
+    ASSERT_TRUE(apply_serialized_record(
+        state_, serialize_record(fmt::format("format_version: {} mutations {{ {} }}",
+                                             format_version, mutation))));
+  }
+  const File& upgrade_file() {
+    apply_mutation("remove_fences: 0", kFormatVersion);
+    return state_.files.at(5);
+  }
+  void abort_writer_and_open_again(const std::string& lost_ranges = "") {
+    apply_mutation("remove_layout { layout_id: 6 is_abort: true abort_time: 9 " + lost_ranges +
+                   "}");
+    apply_mutation("add_layout { layout_id: 20 file_id: 5 client_id: 3 may_write: true }");
+  }
+  void rewrite_range(uint64_t offset, uint64_t end) {
+    apply_mutation(
+        fmt::format("commit {{ layout_id: 20 end_offset: {1} legacy_rewritten_ranges {{ offset: "
+                    "{0} end: {1} }} }}",
+                    offset, end));
+  }
+
+  State state_;
+};
+
+TEST_F(LegacyReplayTest, NewRecordHasAVersionAboveEveryUnlistedOne) {
+  for (int size = 100; size < 200; ++size) {
+    apply_mutation(fmt::format("set_size {{ file_id: 5 size: {} }}", size));
+  }
+  apply_mutation("set_size { file_id: 5 size: 0 }", kFormatVersion);
+  const File& file = state_.files.at(5);
+  EXPECT_EQ(file.stripes[0].get_trimmed_version(), 10);
+  EXPECT_GT(file.stripes[0].version, 110);
+  EXPECT_EQ(list_pending_records(file, file.stripes[0]).back().kind, pb::RECORD_TRUNCATE);
+}
+
+TEST_F(LegacyReplayTest, PendingCommitOfAnEarlierFormatIsMarked) {
+  apply_mutation("commit { layout_id: 6 transaction: 2 stripes: 0 batch_counts: 1 }");
+  apply_mutation("commit { layout_id: 6 transaction: 3 stripes: 0 batch_counts: 1 }", 7);
+  upgrade_file();
+  apply_mutation("commit { layout_id: 6 transaction: 4 stripes: 0 batch_counts: 1 }",
+                 kFormatVersion);
+  const File& file = state_.files.at(5);
+  std::vector<uint64_t> transactions;
+  for (const StripeRecord& record : list_pending_records(file, file.stripes[0])) {
+    if (record.kind == pb::RECORD_LEGACY_COMMIT) transactions.push_back(record.second_operand);
+  }
+  EXPECT_THAT(transactions, testing::ElementsAre(2, 3));
+}
+
+TEST_F(LegacyReplayTest, TruncateClipsTheLostRanges) {
+  apply_mutation(
+      "set_lost_ranges { file_id: 5 ranges { offset: 4 end: 8 } ranges { offset: 40 end: 60 } }");
+  apply_mutation("set_size { file_id: 5 size: 30 }");
+  EXPECT_EQ(get_losses(upgrade_file()).unrecorded_write.range, (ByteRange{4, 8}));
+}
+
+TEST_F(LegacyReplayTest, TruncateBelowAllLostRangesEndsTheLoss) {
+  apply_mutation("set_lost_ranges { file_id: 5 ranges { offset: 40 end: 60 } }");
+  apply_mutation("set_size { file_id: 5 size: 30 }");
+  EXPECT_FALSE(is_incomplete(upgrade_file()));
+}
+
+TEST_F(LegacyReplayTest, RewriteOfTheFileEndsAnUnreportedLoss) {
+  abort_writer_and_open_again();
+  rewrite_range(0, 50);
+  EXPECT_FALSE(may_be_incomplete(upgrade_file()));
+}
+
+TEST_F(LegacyReplayTest, RewriteOfTheLostRangesEndsAnUnreportedLoss) {
+  abort_writer_and_open_again("legacy_lost_ranges { offset: 10 end: 20 }");
+  rewrite_range(10, 20);
+  EXPECT_FALSE(may_be_incomplete(upgrade_file()));
+}
+
+TEST_F(LegacyReplayTest, RewriteBelowTheAnnouncedEndKeepsAnUnreportedLoss) {
+  apply_mutation("set_announced_end { file_id: 5 end_offset: 80 }");
+  abort_writer_and_open_again();
+  rewrite_range(0, 50);
+  EXPECT_TRUE(may_be_incomplete(upgrade_file()));
+}
+
+TEST_F(LegacyReplayTest, HoleAfterARewriteBringsTheUnreportedLossBack) {
+  abort_writer_and_open_again();
+  rewrite_range(0, 50);
+  rewrite_range(70, 80);
+  EXPECT_TRUE(may_be_incomplete(upgrade_file()));
+}
+
 TEST(SnapshotTest, HigherRestoreNumberSkipsTheValuesOfAnEarlierRestore) {
   const std::string records[] = {serialize_record(kRecordText)};
   std::array<State, 2> states;
