@@ -13,6 +13,7 @@
 #include "admin/transfer.h"
 #include "admin/tree_walk.h"
 #include "cli/inspected_path.h"
+#include "cli/tree_path.h"
 #include "protocol/file_usage.h"
 #include "protocol/redundancy_scheme.h"
 
@@ -266,6 +267,9 @@ Status accept_tree_losses(ClusterConnection& cluster, const InspectedPath& root)
 }
 
 Status accept_loss(ClusterConnection& cluster, const FileOptions& options) {
+  if (options.is_recursive) {
+    RETURN_IF_ERROR(check_tree_path(cluster, options.path, FinalLinkUse::kError));
+  }
   ASSIGN_OR_RETURN(const auto entry,
                    InspectedPath::resolve(cluster, options.path, FinalSymlink::kFollow));
   if (options.is_recursive) return accept_tree_losses(cluster, entry);
@@ -356,6 +360,8 @@ Status remove_path(ClusterConnection& cluster, const FileOptions& options,
                       "slash cannot be removed",
                       argument);
   }
+  if (options.is_recursive)
+    RETURN_IF_ERROR(check_tree_path(cluster, argument, FinalLinkUse::kEntry));
   // With the slash, the server would follow a symbolic link.
   const bool needs_directory = path.location.path().ends_with('/');
   path.location.set_path(admin::strip_trailing_slashes(path.location.path()));

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "cli/cluster_connection.h"
+#include "cli/tree_path.h"
 #include "protocol/file_filter.h"
 #include "system/users.h"
 
@@ -21,15 +21,6 @@ struct FindOptions {
   bool separates_with_nul = false;
   bool is_dry_run = false;
 };
-
-// Outside a mount, a relative `path` starts at the root, so "." would name the whole file system.
-Status check_purge_path(const std::string& path) {
-  if (path.starts_with('/') || path.starts_with(admin::kClusterPathPrefix)) return {};
-  ASSIGN_OR_RETURN(const auto mounted, admin::find_mounted_path(path, FinalSymlink::kKeep));
-  if (mounted) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "{}: the relative path is not on a mount; purge needs an absolute path", path);
-}
 
 // Follows no final symbolic link of the file system, even if `path` has a trailing slash. A local
 // link to a mount is followed only with that slash.
@@ -77,7 +68,7 @@ class TreeSearch {
     }
     if (is_purge_) filter.set_type(S_IFREG);
     RETURN_IF_ERROR(is_purge_ ? check_purge_filter(filter) : check_file_filter(filter));
-    if (is_purge_) RETURN_IF_ERROR(check_purge_path(options_.path));
+    if (is_purge_) RETURN_IF_ERROR(check_tree_path(cluster_, options_.path, FinalLinkUse::kError));
     ASSIGN_OR_RETURN(*request_.mutable_location(), resolve_search_root(cluster_, options_.path));
     return {};
   }

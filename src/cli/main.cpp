@@ -12,6 +12,7 @@
 #include <iostream>
 
 #include "cli/commands.h"
+#include "cli/literal_arguments.h"
 #include "cli/output.h"
 
 namespace {
@@ -42,24 +43,12 @@ void configure_logging() {
 
 // CLI11 reports a misspelled subcommand as a missing one.
 std::string describe_usage_error(const CLI::App* app, const CLI::Error& error) {
-  const std::vector<std::string> unknown_arguments = app->remaining(/*recurse=*/true);
+  const std::vector<std::string> unknown_arguments = leasefs::cli::list_unknown_arguments(*app);
   const std::string message =
       unknown_arguments.empty() ? error.what() : CLI::ExtrasError(unknown_arguments).what();
   // The arguments can be names that the shell has expanded.
   return CLI::FailureMessage::simple(
       app, CLI::Error(error.get_name(), leasefs::cli::escape_text(message)));
-}
-
-// CLI11 reads a number with a leading zero as octal.
-void make_numbers_decimal(CLI::App& app) {
-  for (CLI::Option* option : app.get_options()) {
-    if (!option->get_type_name().starts_with("UINT")) continue;
-    option->transform([](std::string text) {
-      while (text.size() > 1 && text[0] == '0' && std::isdigit(text[1]) != 0) text.erase(0, 1);
-      return text;
-    });
-  }
-  for (CLI::App* command : app.get_subcommands(nullptr)) make_numbers_decimal(*command);
 }
 
 void add_subcommands(CLI::App& app) {
@@ -85,7 +74,6 @@ void add_subcommands(CLI::App& app) {
   leasefs::cli::add_data_server_command(app);
   leasefs::cli::add_backup_commands(app);
   leasefs::cli::add_lost_found_commands(app);
-  make_numbers_decimal(app);
 }
 
 }  // namespace
@@ -113,7 +101,7 @@ int main(int argc, char** argv) {
   }
 
   try {
-    app.parse(argc, argv);
+    leasefs::cli::parse_literal_arguments(app, {argv + std::min(argc, 1), argv + argc});
   } catch (const CLI::ParseError& error) {
     if (const int exit_status = app.exit(error)) return exit_status;
   }

@@ -6,8 +6,8 @@
 #include <set>
 
 #include "admin/tree_walk.h"
-#include "cli/cluster_connection.h"
 #include "cli/striping_flags.h"
+#include "cli/tree_path.h"
 #include "common/mutex.h"
 
 namespace leasefs::cli {
@@ -149,6 +149,9 @@ class TreeMigration {
 Status migrate_files(ClusterConnection& cluster, const MigrateOptions& options) {
   client::MigrationRequest request{.timeout = options.waits ? kNoTimeout : kBusyFileTimeout};
   ASSIGN_OR_RETURN(request.settings, options.flags.format_settings("migrate"));
+  if (options.is_recursive) {
+    RETURN_IF_ERROR(check_tree_path(cluster, options.path, FinalLinkUse::kError));
+  }
   ASSIGN_OR_RETURN(const auto root, cluster.resolve_path(options.path, FinalSymlink::kFollow));
   ASSIGN_OR_RETURN(auto* session, cluster.get_session());
   ASSIGN_OR_RETURN(auto files, list_files(*session, root, options.is_recursive));

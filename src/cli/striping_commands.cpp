@@ -8,8 +8,8 @@
 #include <filesystem>
 
 #include "admin/tree_walk.h"
-#include "cli/cluster_connection.h"
 #include "cli/striping_flags.h"
+#include "cli/tree_path.h"
 #include "protocol/striping_options.h"
 #include "protocol/system_attributes.h"
 
@@ -140,6 +140,9 @@ Result<uint64_t> set_through_session(ClusterConnection& cluster,
 
 Status set_striping(ClusterConnection& cluster, const StripingCommandOptions& options) {
   ASSIGN_OR_RETURN(const std::string text, options.flags.format_settings("set"));
+  if (options.is_recursive) {
+    RETURN_IF_ERROR(check_tree_path(cluster, options.path, FinalLinkUse::kError));
+  }
   ASSIGN_OR_RETURN(const bool is_mounted, is_on_mount(options.path));
   ASSIGN_OR_RETURN(
       const uint64_t directory_count,

@@ -1,6 +1,6 @@
 // `leasefs trash` and `leasefs undelete`.
 #include "admin/undelete.h"
-#include "cli/cluster_connection.h"
+#include "cli/tree_path.h"
 #include "protocol/system_attributes.h"
 #include "protocol/trash.h"
 
@@ -45,6 +45,7 @@ Result<std::unique_ptr<admin::TrashConnection>> connect_to_trash(
 }
 
 Status set_retention(ClusterConnection& cluster, const TrashOptions& arguments) {
+  RETURN_IF_ERROR(check_tree_path(cluster, arguments.path, FinalLinkUse::kAny));
   TrashOptions options = arguments;
   ASSIGN_OR_RETURN(const auto trash, connect_to_trash(cluster, options, FinalSymlink::kFollow));
   pb::SetTrashRetention::Request request;
@@ -84,6 +85,7 @@ Status list_entries(ClusterConnection& cluster, const TrashOptions& arguments) {
 }
 
 Status purge_entries(ClusterConnection& cluster, const TrashOptions& arguments) {
+  RETURN_IF_ERROR(check_tree_path(cluster, arguments.path, FinalLinkUse::kEntry));
   TrashOptions options = arguments;
   ASSIGN_OR_RETURN(const auto trash, connect_to_trash(cluster, options));
   ASSIGN_OR_RETURN(const auto listing,
@@ -112,6 +114,7 @@ Status purge_entries(ClusterConnection& cluster, const TrashOptions& arguments) 
 }
 
 Status undelete_entries(ClusterConnection& cluster, const TrashOptions& arguments) {
+  RETURN_IF_ERROR(check_tree_path(cluster, arguments.path, FinalLinkUse::kAny));
   TrashOptions options = arguments;
   ASSIGN_OR_RETURN(const auto trash, connect_to_trash(cluster, options));
   ASSIGN_OR_RETURN(const auto report, admin::undelete_tree(*trash, options));

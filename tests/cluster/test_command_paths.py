@@ -2,11 +2,13 @@
 
 import json
 import os
+import re
 import subprocess
 from pathlib import Path
 
 import pytest
 
+from support.build import BINARY
 from support.cluster import Cluster
 from support.processes import pause_process
 from support.users import expect_command_error, needs_root
@@ -189,3 +191,70 @@ def test_unwritten_output_is_an_error(cluster: Cluster, redirection: str) -> Non
         result = cluster.run_command("-c", f'"$0" {arguments} {redirection}', cluster.binary,
                                      binary="sh", check=False)
         assert result.returncode == 1 and "write" in result.stderr, (arguments, result.stderr)
+
+
+# CLI11 has a meaning for each of these.
+PARSER_WORDS = ["[old]", "[run1,run2]", "[]", "++", "%%", "{}", "\x01old", "rm", "a b"]
+
+
+def test_names_reach_a_command_as_typed(cluster: Cluster) -> None:
+    root = cluster.mount().path
+    kept_names = ["old", "run1", "run2"]
+    for name in kept_names + PARSER_WORDS + ["-f", "--json"]:
+        cluster.run_command("mkdir", "--", name, cwd=root)
+    cluster.run_command("rm", "-r", *PARSER_WORDS, "--", "-f", "--json", cwd=root)
+    assert sorted(os.listdir(root)) == kept_names
+
+
+def test_run_passes_its_arguments_as_typed() -> None:
+    arguments = [*PARSER_WORDS, "", "--", "--help", "--name=", "[:space:]"]
+    output = subprocess.check_output([BINARY, "run", "--", "printf", r"%s\0", *arguments],
+                                     text=True)
+    assert output.split("\0")[:-1] == arguments
+
+
+def test_empty_value_does_not_take_the_next_argument(cluster: Cluster) -> None:
+    write_file(cluster.mount().path / "run/--dry-run", "saved")
+    expect_command_error(cluster, "has 0 bytes", "purge", "leasefs:/run", "--older-than", "0",
+                         "--name=", "--dry-run")
+    for number in ("", "-1", "[7]", "0x7"):
+        expect_command_error(cluster, "decimal number", "lost-found", "remove", "--", number)
+    cluster.run_command("stat", "/run/--dry-run")
+
+
+def list_tree_commands(path: object) -> list[list[object]]:
+    return [["purge", path, "--older-than", "0", "--name", "file"], ["accept-loss", "-r", path],
+            ["migrate", "-r", path, "--mirrors", "1"],
+            ["striping", "set", "-r", path, "--mirrors", "1"], ["rm", "-rf", path],
+            ["trash", "purge", path], ["undelete", path],
+            ["trash", "set", path, "--retention", "0s"]]
+
+
+def test_tree_commands_refuse_a_path_that_may_mean_another_tree(
+        cluster: Cluster, work_directory: Path) -> None:
+    root = cluster.mount().path
+    unused_mount_point = work_directory / "unmounted"
+    unused_mount_point.mkdir()
+    twin_file = root / unused_mount_point.relative_to("/") / "tree/file"
+    cluster.run_command("trash", "set", "/", "--retention", "1d")
+    for path in (twin_file, root / "tree/file", root / "tree/deleted"):
+        write_file(path, "saved")
+    (root / "tree/deleted").unlink()
+    (root / "link").symlink_to("tree")
+    (work_directory / "local_link").symlink_to(root / "tree")
+    unmounted_paths = [".", "tree", unused_mount_point / "tree", work_directory / "local_link"]
+    link_paths = [f"{root}/link/", f"{root}/link/.", "/link/", "leasefs:/link/./",
+                  f"{work_directory}/local_link/"]
+    for path in unmounted_paths + link_paths:
+        # The last two commands may follow a link.
+        for arguments in list_tree_commands(path)[:-2 if path in link_paths else None]:
+            result = cluster.run_command(*arguments, cwd=work_directory, check=False)
+            assert result.returncode == 1, arguments
+            assert re.search("not on a mount|without its mount|symbolic link", result.stderr)
+    for arguments in list_tree_commands(root / "link")[:4]:
+        expect_command_error(cluster, "follows no final symbolic link", *arguments)
+    assert twin_file.exists() and os.listdir(root / "tree") == ["file"]
+    assert cluster.run_json_command("trash", "list", "/")["entry_count"] == 1
+    assert cluster.run_json_command("striping", "show", "/tree/file")["mirror_count"] == 2
+    cluster.run_command("rm", "-r", f"leasefs:{unused_mount_point}/tree", root / "link")
+    assert not twin_file.exists() and (root / "tree/file").exists()

@@ -73,8 +73,10 @@ LastUse AccessTimes::get_last_use(const Inode& inode) const {
                                      : now_ns - (term_.get_age() - grace_.get_duration()).count();
     const int64_t unknown_end_ns =
         std::max(grace_end_ns, extend_use_time(grace_end_ns, kDeferredUsePeriod, deferral_end_ns));
-    possible_ns = std::max(possible_ns, extend_use_time(attributes.access_time_ns(),
-                                                        kMaxAccessTimeLag, unknown_end_ns));
+    // A user can lower the access time of an open file, but only together with its change time.
+    const int64_t journaled_ns = std::max(attributes.access_time_ns(), attributes.change_time_ns());
+    possible_ns =
+        std::max(possible_ns, extend_use_time(journaled_ns, kMaxAccessTimeLag, unknown_end_ns));
   }
   return {known_ns, possible_ns};
 }

@@ -205,6 +205,20 @@ TEST_F(FindTest, UnjournaledReadCountsBeforeAndAfterAFailover) {
   EXPECT_THAT(find_paths(make_age_filter(5s)), ElementsAre("input", "unused"));
 }
 
+TEST_F(FindTest, ReadAfterALoweredAccessTimeCountsAfterAFailover) {
+  create_file("input");
+  const pb::Layout layout = open_for_reading("input");
+  pb::SetAttributes::Request request;
+  request.mutable_location()->set_path("input");
+  request.set_access_time_ns(1);
+  request.set_modify_time_ns(1);
+  get_value(client_.call<pb::SetAttributes>(request));
+  step_wall_clocks(30min);
+  client_.close_layout(layout);
+  complete_failover();
+  EXPECT_EQ(purge_file("input", make_age_filter(10min)), Purge::UNCERTAIN);
+}
+
 // The first term without an access_time_start_ns sets it, as after an upgrade or a restore.
 TEST_F(FindTest, FileFromBeforeTheFirstAccessTimeCountsAsReadAtThatTime) {
   step_wall_clocks(-100 * 24h);
