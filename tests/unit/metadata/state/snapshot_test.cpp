@@ -121,7 +121,7 @@ TEST(SnapshotTest, RestoresEveryPartOfState) {
 
 TEST(SnapshotTest, RefusesOtherVersionsAndRecordsThatDoNotFit) {
   for (const char* text :
-       {"format_version: 0", "format_version: 8", "format_version: 1 mutations {}",
+       {"format_version: 0", "format_version: 9", "format_version: 1 mutations {}",
         "format_version: 1 mutations { commit { layout_id: 99 } }",
         "format_version: 1 mutations { commit { layout_id: 6 stripes: 1 batch_counts: 1 } }",
         "format_version: 1 mutations { remove_client: 3 }",
