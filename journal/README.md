@@ -66,6 +66,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [acls](acls.md) | ACLs are part of the attributes, and the mode keeps the mask | The results of ext4 in random calls, with no added request to the metadata server |
 | [find-and-purge](find-and-purge.md) | A walk without state on the server; an upper bound for the last use of a file | `purge` keeps every file that may have been read, and a checkpoint pays nothing for access times |
 | [trash](trash.md) | Removed names are kept by path, outside the namespace | `rm -r` and a replacing rename can be undone, also by a user without a key |
+| [upgrade-replay](upgrade-replay.md) | The first record of format 8 converts the state of an earlier one | Late mirrors, forgotten layouts and ended losses survive an upgrade |
 | [health](health.md) | The active server computes one verdict, and standbys report their progress through etcd | The command, the gauges and the alerts agree |
 
 ## Failures and repair
@@ -557,6 +558,12 @@ Fixed; an entry names any part that remains:
 - [Updates of mapped pages stored 240 times the quota](bugs/write-back-passes-quota.md)
 - [A crashed writer without a write segment left no unreported loss](bugs/writers-without-segments.md)
 - [Unwritten stripes got data on drained or removed servers](bugs/writes-on-drained-servers.md)
+- [An upgrade made a file of many descriptors unreadable](bugs/upgrade-repeats-forgotten-commit.md)
+- [A late mirror undid a truncate after an upgrade](bugs/late-mirror-undoes-truncate.md)
+- [An upgrade marked a repaired file again](bugs/upgrade-revives-loss.md)
+- [`leasefs rm '[old]'` removed `old`](bugs/arguments-in-brackets.md)
+- [`trash purge .` after a failed `cd` emptied the whole trash](bugs/tree-command-selects-other-tree.md)
+- [`purge` removed a file that was read seconds ago](bugs/purge-after-lowered-access-time.md)
 
 ## Superseded decisions
 

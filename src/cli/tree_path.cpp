@@ -31,9 +31,9 @@ std::optional<fs::path> find_unused_mount_point(fs::path path) {
 }
 
 Status make_link_error(const std::string& path) {
-  return make_error(ErrorCode::kInvalidArgument,
-                    "{}: a command that changes a tree follows no final symbolic link; name the "
-                    "link's target",
+  return make_error(ErrorCode::kNotDirectory,
+                    "{}: not a directory; a command that changes a tree follows no final symbolic "
+                    "link, so name its target",
                     path);
 }
 

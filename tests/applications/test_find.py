@@ -133,7 +133,9 @@ def test_purge_refuses_a_relative_path_outside_a_mount(cluster):
         assert result.returncode != 0 and "not on a mount" in result.stderr, result.stderr
     assert os.listdir(root) == ["file"]
     (cluster.directory / "link").symlink_to(root)
-    for path, working_directory in [(".", root), ("link/", cluster.directory), ("leasefs:/", "/")]:
+    expect_command_error(cluster, "symbolic link", "purge", f"{cluster.directory}/link/",
+                         "--older-than", "1ms")
+    for path, working_directory in [(".", root), ("leasefs:/", "/")]:
         result = cluster.run_json_command("purge", path, "--older-than", "1d",
                                           cwd=working_directory)
         assert result["examined_count"] == 1
