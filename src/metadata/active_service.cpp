@@ -254,7 +254,7 @@ void ActiveService::add_handlers() {
   add_handler<pb::SetExtendedAttribute>(kNewWork, inspection_attributes_,
                                         &InspectionAttributes::set_attribute);
   add_handler<pb::MakeNode>(kNewWork, names_, &NamespaceService::make_node);
-  add_handler<pb::Link>(kNewWork, names_, &NamespaceService::link_inode);
+  add_handler<pb::Link>(kNewWork, incomplete_files_, &IncompleteFileService::link_if_complete);
   add_handler<pb::Remove>(kNewWork, names_, &NamespaceService::remove_name);
   add_handler<pb::Rename>(kNewWork, incomplete_files_, &IncompleteFileService::rename_if_complete);
   add_handler<pb::MarkIncomplete>(kAnyPeer, incomplete_files_,

@@ -108,6 +108,7 @@ class ActiveService {
   UsageAuditor auditor_{term_, servers_, conflict_queue_};
 
   RewriteChecker rewrites_{term_, servers_};
+  ReadGuard read_guard_{term_, sessions_, rewrites_};
 
   ActivityService activity_{term_};
   QosService qos_{term_, sessions_};
@@ -118,8 +119,8 @@ class ActiveService {
       term_, sessions_, servers_, conflict_queue_, directory_leases_, quota_grants_, rewrites_};
   IncompleteFileService incomplete_files_{term_, sessions_, recalls_, names_, rewrites_};
   LockService locks_{term_, sessions_};
-  LayoutService layouts_{term_,    sessions_, servers_,          grace_,   conflict_queue_,
-                         encoder_, repair_,   directory_leases_, auditor_, rewrites_};
+  LayoutService layouts_{term_,   sessions_,         servers_, grace_,    conflict_queue_, encoder_,
+                         repair_, directory_leases_, auditor_, rewrites_, read_guard_};
   OpenPathService path_opens_{term_, paths_, layouts_};
   CommitService commits_{term_, sessions_, servers_, encoder_, quota_grants_};
   QuotaService quotas_{term_, space_, quota_grants_};
@@ -130,7 +131,7 @@ class ActiveService {
                                conflict_queue_, directory_leases_, rewrites_};
   CommandAttributes command_attributes_{term_, attributes_, trash_};
   KeyService keys_{term_, sessions_, leases_, fences_, servers_, directory_leases_};
-  SyncReadService sync_reads_{term_, sessions_, recalls_, encoder_};
+  SyncReadService sync_reads_{term_, sessions_, recalls_, encoder_, read_guard_};
   PendingWriteService pending_writes_{term_, sessions_};
   ControlService control_{term_, servers_, fences_, tracker_, updates_, repair_};
   StatusService status_{term_,   sessions_, servers_, grace_,

@@ -117,13 +117,13 @@ def test_require_complete_stops_every_copy_and_rename(machines: Machines, work_d
                                                       is_reported: bool) -> None:
     root = machines.paths[1]
     (root / "new").write_bytes(b"head")
+    (root / "runs/step").mkdir(parents=True)
+    os.link(root / "new", root / "runs/step/new")
     if is_reported:
         lose_write(machines, "new", 4, "LOST")
     else:
         with interrupt_writer(machines, signal.SIGKILL, offset=4):
             pass
-    (root / "runs/step").mkdir(parents=True)
-    os.link(root / "new", root / "runs/step/new")
     (root / "new").unlink()
     os.setxattr(root / "runs", REQUIRE_COMPLETE, b"1")
     path = root / "runs/step/new"

@@ -130,13 +130,14 @@ def test_late_mark_spares_a_rewritten_file(machines: Machines) -> None:
     assert not get_attributes(machines, "new")["is_incomplete"]
 
 
-@pytest.mark.parametrize("size", [0, 2])
-def test_late_mark_spares_only_an_emptied_file(machines: Machines, size: int) -> None:
+@pytest.mark.parametrize("size", [0, 2, 4, 5])
+def test_late_mark_spares_only_a_file_that_is_truncated_before_the_lost_write(
+        machines: Machines, size: int) -> None:
     path = machines.paths[1] / "new"
     with interrupt_writer(machines, signal.SIGSTOP, offset=4):
         os.truncate(path, size)
         write_bytes_at(path, 10, b"tail")
-    with expect_error(errno.EIO) if size else contextlib.nullcontext():
+    with expect_error(errno.EIO) if size > 4 else contextlib.nullcontext():
         assert path.read_bytes() == bytes(10) + b"tail"
 
 

@@ -163,18 +163,25 @@ def test_ompio_write_after_a_lost_lock_is_saved_or_blocks_the_rotation(
     ("ompio", "write_all", 5 * MIB, (0, 0)),
     ("ompio", "write_log", 512, (-1, 0)),
     ("romio321", "write", 8, (-1, 0))])
+@pytest.mark.parametrize("is_renamed_first", [False, True])
 def test_write_after_a_lost_lock_fails_and_preserves_the_file_of_the_next_holder(
         cluster: Cluster, program: Path, library: str, command: str, byte_count: int,
-        expected_outcome: tuple[int | None, int]) -> None:
+        expected_outcome: tuple[int | None, int], is_renamed_first: bool) -> None:
     mount, other_directory = cluster.mount(), cluster.mount().path
+    (other_directory / "checkpoint").write_bytes(b"old")
     job = Job(cluster, program, mount.path, ["flock", mount.path / "lock"], library)
     job.run_command("write", 0, 4)
     job.run_command("sync")
     with pause_process(mount.process.pid):
         subprocess.run(["flock", "lock", "sh", "-c", "printf next > new"], cwd=other_directory,
                        check=True, timeout=JOB_TIMEOUT_SECONDS)
+        if is_renamed_first:
+            os.rename(other_directory / "new", other_directory / "checkpoint")
     assert (job.run_command(command, 0, byte_count), job.wait_for_exit()) == expected_outcome
-    assert rotate_checkpoint(other_directory) == b"next"
+    # Until the rename, the next holder's truncate may be that of a rank of the same job.
+    is_marked = not is_renamed_first and command != "write_log"
+    assert rotate_checkpoint(other_directory) == (b"old" if is_marked else b"next")
+    assert not is_marked or read_readable_bytes(other_directory / "new", 0) == b"next"
 
 
 def test_ompio_write_after_the_release_of_a_lost_lock_marks_the_file(

@@ -254,22 +254,23 @@ def test_netcdf_gets_no_lost_bytes_if_the_mount_cannot_recognize_it(machines, tm
     assert is_saved
 
 
-def test_only_the_directories_of_an_incomplete_file_cannot_be_renamed(machines):
+def test_directory_with_an_incomplete_file_at_any_depth_cannot_be_renamed(machines):
     root = machines.paths[1]
     for name in ["new/step/ranks", "other", "linked/inner"]:
         (root / name).mkdir(parents=True)
     (root / "file").touch()
-    lose_write(machines, "file", 0, "lost")
     for name in ["new/step/ranks/file", "linked/inner/file"]:
         os.link(root / "file", root / name)
+    lose_write(machines, "file", 0, "lost")
+    with expect_error(errno.EIO):
+        os.link(root / "file", root / "other/file")
     (root / "file").unlink()
-    for name in ["new/step/ranks", "linked/inner"]:
+    for name in ["new", "new/step", "new/step/ranks", "linked", "linked/inner"]:
         with expect_error(errno.EIO):
             (root / name).rename(root / "latest")
     (root / "other").rename(root / "previous")
-    (root / "new/step").rename(root / "step")
-    (root / "step/ranks/file").unlink()
-    (root / "step/ranks").rename(root / "latest")
+    (root / "new/step/ranks/file").unlink()
+    (root / "new").rename(root / "latest")
 
 
 @needs_root

@@ -72,7 +72,7 @@ void OwnWrites::discard_outdated_bytes() {
 
 bool OwnWrites::is_file_private() const {
   return running_change_count_ == 0 && layout_.is_only_writer() &&
-         layout_.permits(kWholeFile, pb::IOMODE_WRITE) && layout_.is_ticket_valid();
+         layout_.holds_segment(kWholeFile, pb::IOMODE_WRITE) && layout_.is_ticket_valid();
 }
 
 bool OwnWrites::can_serve(std::span<const ReadPiece> pieces) {

@@ -19,6 +19,19 @@ Task<Status> store_result(Task<T> task, Destination& result) {
   co_return Status();
 }
 
+// Ends the idle state of the file's layouts. One that ends meanwhile does so when it is replaced.
+Task<Status> announce_stores(std::shared_ptr<SharedFile> file) {
+  std::vector<std::shared_ptr<Handle>> idle_handles;
+  for (Handle* handle : file->handles) {
+    if (handle->get_layout().has_idle_state()) idle_handles.push_back(handle->shared_from_this());
+  }
+  for (const auto& handle : idle_handles) {
+    const Status status = co_await handle->get_layout().announce_writes();
+    if (handle->get_layout().get_status()) CO_RETURN_IF_ERROR(status);
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 uint64_t SharedFile::get_size() const {
@@ -102,6 +115,8 @@ void Handle::retire() {
 
 Task<Result<uint64_t>> Handle::read(Cursor& cursor, DescriptorReads& reads,
                                     std::span<const ReadPiece> pieces, ByteRange range) {
+  // Any writable descriptor may store into a cached page without a call.
+  if (pieces.front().must_be_committed) CO_RETURN_IF_ERROR(co_await announce_stores(file_));
   if (own_writes_.is_file_private() && !pieces.front().must_be_committed) {
     CO_ASSIGN_OR_RETURN(const auto byte_count, co_await read_without_commit(cursor, reads, pieces));
     if (byte_count) co_return *byte_count;
@@ -113,8 +128,14 @@ Task<Result<uint64_t>> Handle::read(Cursor& cursor, DescriptorReads& reads,
   CO_RETURN_IF_ERROR(layout_.get_status());
   if (file_->view.get_unseen_end() > 0) CO_RETURN_IF_ERROR(co_await layout_.refresh());
   if (!is_writable_) co_return co_await read_current_view(reads, pieces);
-  if (!co_await confirm_any_view_lease())
-    CO_RETURN_IF_ERROR(co_await layout_.synchronize_view(range));
+  if (!co_await confirm_any_view_lease()) {
+    // A write-back has reserved stamps for the pages that it compares, and shows them to nobody.
+    const bool is_comparison =
+        pieces.front().must_be_committed &&
+        std::ranges::equal(writer_.get_pending_ranges().intersect(range).get_ranges(),
+                           std::array{range});
+    CO_RETURN_IF_ERROR(co_await layout_.synchronize_view(range, !is_comparison));
+  }
   co_return co_await read_committed(reads, pieces);
 }
 
@@ -137,7 +158,7 @@ Task<Result<uint64_t>> Handle::read_current_view(DescriptorReads& reads,
   }
   // The view is fetched beside the read, unless it is likely to have changed.
   std::vector<Task<Status>> tasks;
-  tasks.push_back(layout_.refresh());
+  tasks.push_back(layout_.refresh_for_read());
   if (!result && !was_view_outdated_)
     tasks.push_back(store_result(read_committed(reads, pieces), result));
   CO_RETURN_IF_ERROR(co_await wait_for_all(layout_.get_runtime(), std::move(tasks)));

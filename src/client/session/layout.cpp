@@ -70,13 +70,30 @@ Task<> Layout::refresh_in_background() {
 Task<Status> Layout::refresh(Duration hold_duration) {
   pb::LayoutGet::Request request;
   request.set_view_hold_ns(hold_duration.count());
+  return fetch_state(std::move(request));
+}
+
+Task<Status> Layout::fetch_state(pb::LayoutGet::Request request) {
   request.set_known_epoch(get_epoch());
   CO_RETURN_IF_ERROR(co_await call<pb::LayoutGet>(std::move(request)));
   co_return get_status();
 }
 
-Task<Status> Layout::synchronize_view(ByteRange range) {
+Task<Status> Layout::refresh_for_read() {
+  pb::LayoutGet::Request request;
+  request.set_is_for_read(true);
+  return fetch_state(std::move(request));
+}
+
+Task<Status> Layout::announce_writes() {
+  pb::LayoutGet::Request request;
+  request.set_ends_append(true);
+  return fetch_state(std::move(request));
+}
+
+Task<Status> Layout::synchronize_view(ByteRange range, bool is_for_read) {
   pb::SyncRead::Request request;
+  request.set_is_for_read(is_for_read);
   *request.mutable_range() = encode_range(range);
   request.set_known_epoch(get_epoch());
   CO_RETURN_IF_ERROR(co_await call<pb::SyncRead>(std::move(request)));
@@ -85,6 +102,7 @@ Task<Status> Layout::synchronize_view(ByteRange range) {
 
 Task<Status> Layout::request_segment(ByteRange required, ByteRange desired, pb::Iomode iomode,
                                      Backoff& backoff, bool accepts_only_writer) {
+  if (iomode >= pb::IOMODE_WRITE && has_idle_state()) co_return co_await announce_writes();
   if (is_being_released(required, iomode)) {
     while (get_status() && is_being_released(required, iomode)) co_await wait_for_change();
     co_return get_status();

@@ -39,6 +39,10 @@ class Layout : public LayoutState {
   // Fetches the current state and view. The metadata server then delays changes of the view for up
   // to `hold_duration`, while a ViewHold exists.
   Task<Status> refresh(Duration hold_duration = 0s);
+  // The same for a read. Fails with kDataLost if require_complete forbids it.
+  Task<Status> refresh_for_read();
+  // From now on, the end of the layout without a close sets may_be_incomplete.
+  Task<Status> announce_writes();
 
   // Returns true if the view lease is valid, and renews it in the background once half is over.
   // An answer that depends on it needs Lease::confirm_validity().
@@ -47,7 +51,8 @@ class Layout : public LayoutState {
   Task<Status> confirm_view();
 
   // Fetches a view that includes the writes to `range` that have returned on other handles.
-  Task<Status> synchronize_view(ByteRange range);
+  // With `is_for_read`, fails with kDataLost if require_complete forbids reading it.
+  Task<Status> synchronize_view(ByteRange range, bool is_for_read = false);
   // Sends one LAYOUTGET, or waits for a release that is in the way. The caller checks again, and
   // passes the same `backoff` if it must call again.
   // See pb::LayoutGet for `accepts_only_writer`.
@@ -92,6 +97,7 @@ class Layout : public LayoutState {
   static constexpr Duration kFirstRetryDelay = 4ms;
   static constexpr Duration kMaxRetryDelay = 400ms;
 
+  Task<Status> fetch_state(pb::LayoutGet::Request request);
   Task<> refresh_with_permit();
   Task<> refresh_in_background();
 

@@ -18,7 +18,7 @@ bool LayoutState::is_being_released(ByteRange range, pb::Iomode iomode) const {
   });
 }
 
-bool LayoutState::permits(ByteRange range, pb::Iomode iomode) const {
+bool LayoutState::holds_segment(ByteRange range, pb::Iomode iomode) const {
   return status_ && segments_.covers(range, iomode) && !is_being_released(range, iomode);
 }
 
@@ -104,6 +104,7 @@ bool LayoutState::merge_state(pb::Layout& state) {
   lease_->get_clock().raise_stamp_floor(state.time());
   record_stamp(state.time(), /*binds_leased_stamps=*/true);
   adopt_stamp_margin(state.stamp_margin());
+  has_idle_state_ &= state.is_idle();
   if (state.is_superseded() || (placement_ && state.storage_id() != storage_id_)) end_superseded();
   if (!status_) return false;
   const LayoutVersion version{state.term(), state.seqid()};

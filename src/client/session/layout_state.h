@@ -55,7 +55,14 @@ class LayoutState {
   [[nodiscard]] FileView& get_view() const { return view_; }
 
   // True if a new operation may use `iomode` on `range`: it is granted and not being released.
-  [[nodiscard]] bool permits(ByteRange range, pb::Iomode iomode) const;
+  // An idle layout permits no write.
+  [[nodiscard]] bool permits(ByteRange range, pb::Iomode iomode) const {
+    return holds_segment(range, iomode) && (iomode < pb::IOMODE_WRITE || !has_idle_state_);
+  }
+  // As permits(), also for an idle layout.
+  [[nodiscard]] bool holds_segment(ByteRange range, pb::Iomode iomode) const;
+  // As pb::Layout::is_idle.
+  [[nodiscard]] bool has_idle_state() const { return has_idle_state_; }
   // True if the metadata server might refuse a return that splits a segment. The margin is for the
   // grants that are on their way.
   [[nodiscard]] bool is_near_segment_limit(uint64_t max_count) const {
@@ -157,6 +164,7 @@ class LayoutState {
   LayoutVersion barrier_;  // At least version_.
   SegmentSet segments_;
   bool is_only_writer_ = false;
+  bool has_idle_state_ = true;  // Until any state lacks it.
   bool may_stamp_ = false;
   ClusterTime stamp_floor_ = 0;  // The last stamp, or a later time from the metadata server.
   ClusterTime leased_stamp_floor_ = 0;

@@ -3,19 +3,32 @@
 #include <spdlog/spdlog.h>
 
 namespace leasefs::client {
+namespace {
 
-void LossReporter::report_loss(const Layout& layout, const Writer& writer) {
+LossReport describe_uncommitted_writes(const Writer& writer) {
   LossReport report{.writes = writer.list_uncommitted_writes()};
-  if (report.writes.empty()) return;
   *report.request.mutable_lost_range() = encode_range(writer.get_uncommitted_range());
   report.request.set_last_stamp(writer.get_last_stamp().time);
+  return report;
+}
+
+}  // namespace
+
+void LossReporter::report_loss(const Layout& layout, const Writer& writer) {
+  LossReport report = describe_uncommitted_writes(writer);
+  if (report.writes.empty()) return;
   report.request.set_is_incomplete(true);
   start_report(layout, std::move(report));
 }
 
+void LossReporter::report_possible_loss(const Layout& layout, const Writer& writer) {
+  start_report(layout, describe_uncommitted_writes(writer));
+}
+
 void LossReporter::report_unwritten_ranges(const Layout& layout, const RangeSet& ranges,
-                                           LossEffect effect, ClusterTime max_stamp) {
+                                           LossEffect effect, ClusterTime max_stamp, Duration age) {
   LossReport report;
+  report.request.set_age_ns((age - get_max_drift(age)).count());
   ByteRange hull;
   for (const ByteRange range : ranges.get_ranges()) {
     hull = hull.get_hull(range);

@@ -32,9 +32,12 @@ class LossReporter {
 
   // Makes the file incomplete if `writer` has uncommitted writes.
   void report_loss(const Layout& layout, const Writer& writer);
-  // For writes that never got a stamp. They outrank no bytes from `max_stamp` on.
+  // The same without SessionOptions::marks_lost_writes: the file only may be incomplete.
+  void report_possible_loss(const Layout& layout, const Writer& writer);
+  // For writes that never got a stamp. They outrank no bytes from `max_stamp` on, and their last
+  // call has begun at least `age` ago.
   void report_unwritten_ranges(const Layout& layout, const RangeSet& ranges, LossEffect effect,
-                               ClusterTime max_stamp = INT64_MAX);
+                               ClusterTime max_stamp = INT64_MAX, Duration age = 0s);
   // For a writable layout that the metadata server may have aborted, with nothing lost.
   // If the layout has a reopen callback, removes and invokes that instead.
   void report_no_loss(const Layout& layout);

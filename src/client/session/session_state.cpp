@@ -176,9 +176,7 @@ void SessionState::retire_handle(Handle& handle) {
     // The metadata server has set may_be_incomplete, but does not know how far a rewrite must
     // reach.
     if (has_lost_writes && !options_.marks_lost_writes && !handle.is_append()) {
-      loss_reporter_.report_unwritten_ranges(
-          layout, RangeSet({handle.get_writer().get_uncommitted_range()}),
-          LossEffect::kMayBeIncomplete);
+      loss_reporter_.report_possible_loss(layout, handle.get_writer());
     }
     return;
   }

@@ -71,6 +71,7 @@ Task<Status> SharedHandle::replace_handle() {
   if (!co_await handle_->get_writer().commit()) co_await session_.delay_failure();
   pb::Open::Request request = reopen_request_;
   request.set_previous_ticket(handle_->get_layout().get_ticket());
+  request.set_was_idle(handle_->get_layout().has_idle_state());
   auto opened = co_await session_.open_handle(std::move(request), options_);
   if (!opened) {
     const Error& error = opened.error();
@@ -84,6 +85,10 @@ Task<Status> SharedHandle::replace_handle() {
   reopen_attributes_ = std::move(opened->attributes);
   close_superseded_layout();
   register_reopen_callback();
+  if (Layout& layout = handle_->get_layout();
+      layout.has_idle_state() && handle_->get_file()->is_mapped) {
+    std::ignore = co_await layout.announce_writes();  // After a failure, the write-back does it.
+  }
   if (!ended_handle_ || !handle_->get_layout().get_status()) co_return Status();
   // A descriptor that has lost a lock writes no more, so the file may be incomplete.
   if (std::ranges::any_of(descriptors_, &Descriptor::has_lost_locks)) {

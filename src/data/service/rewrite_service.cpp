@@ -11,10 +11,13 @@ constexpr Duration kRewriteVersionTimeout = 1s;
 
 bool is_stripe_rewritten(const ExtentIndex& index, const pb::CheckRewrite::Request& request) {
   const uint64_t unit = request.stripe_unit();
-  uint64_t offset = request.stripe() * unit;
-  for (auto extent = index.begin(); offset < request.end_offset(); ++extent) {
-    if (extent == ExtentIndex::end() || extent->offset != offset ||
-        extent->layout_id < request.first_layout_id() ||
+  const uint64_t row_size = unit * request.stripe_count();
+  uint64_t offset = request.start_offset() / row_size * row_size + request.stripe() * unit;
+  if (offset + unit <= request.start_offset()) offset += row_size;
+  offset = std::max(offset, request.start_offset());
+  for (ExtentIndex::Iterator extent(index, offset); offset < request.end_offset(); ++extent) {
+    if (extent == ExtentIndex::end() || extent->offset > offset ||
+        extent->layout_id < request.first_layout_id() || extent->stamp < request.loss_time() ||
         std::ranges::binary_search(request.excluded_layout_ids(), extent->layout_id)) {
       return false;
     }

@@ -52,6 +52,7 @@ void LayoutEncoder::build_state(const Layout& layout) {
   state_.set_file_id(file.id);
   state_.set_storage_id(file.foreign_storage_id);
   state_.set_is_superseded(layout.is_superseded);
+  state_.set_is_idle(layout.is_idle);
   state_.set_term(term_.number);
   state_.set_seqid(recalls_.get_seqid(layout, file));
   state_.set_epoch(file.placement.epoch);

@@ -4,7 +4,6 @@
 #include "metadata/layout/executable_guard.h"
 #include "metadata/layout/soft_layout_service.h"
 #include "metadata/migration/migration_target.h"
-#include "metadata/namespace/incomplete_file_service.h"
 #include "metadata/namespace/inode_records.h"
 #include "metadata/namespace/metadata_space.h"
 #include "metadata/namespace/permissions.h"
@@ -61,6 +60,14 @@ Result<const File*> check_existing_file(const Term& term, const Caller& caller,
   return file;
 }
 
+// True for an open that may be only for reading, as Fortran's default is. The ranks of a checkpoint
+// that finds the file empty or in use need no further request.
+bool may_start_idle(const pb::Open::Request& request, const File& file) {
+  return request.read() && request.write() && !request.append() && !request.truncate() &&
+         (request.previous_ticket().empty() || request.was_idle()) && file.size > 0 &&
+         file.count_active_writers() == 0;
+}
+
 // The client never got the layout of its repeated OPEN, so it has neither lost writes nor a ticket
 // with which to say so.
 void report_unused_layout(Term& term, const Caller& caller, const pb::Open::Request& request) {
@@ -70,7 +77,7 @@ void report_unused_layout(Term& term, const Caller& caller, const pb::Open::Requ
     if (inode) file_id = (*inode)->get_id();
   }
   const File* file = term.state.find_file(file_id);
-  if (file == nullptr || !get_losses(*file).unreported_layout_ids.contains(*caller.outcome)) return;
+  if (file == nullptr || !get_losses(*file).awaits_report(*caller.outcome)) return;
   stored::Record record;
   add_loss_report(record, file->id, *caller.outcome);
   term.write_record(std::move(record));
@@ -123,6 +130,7 @@ bool LayoutService::may_join_layout(const Caller& caller, const pb::Open::Reques
   return layout != nullptr && layout->client_id == caller.client_id && layout->file_id == file.id &&
          request.write() && layout->may_write && !layout->is_superseded && !request.execute() &&
          (layout->may_read || !request.read()) && layout->is_append == request.append() &&
+         (!layout->is_idle || may_start_idle(request, file)) &&
          layout->is_privileged == is_superuser(caller.credentials) &&
          layout->first_layout_id >=
              std::max(get_losses(file).first_later_layout_id, sessions_.get_last_disconnect_id());
@@ -136,7 +144,7 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
   ConflictQueue::Claim claim(conflict_queue_, sessions_.make_requester(caller));
   ExecutableGuard guard(term_, sessions_, caller);
   bool needs_flush = request.truncate();
-  bool is_rewrite_checked = false;
+  FileId checked_file_id = 0;
   OpenPacer::Admission admission(open_pacer_, caller.client_id);
   while (true) {
     CO_RETURN_IF_ERROR(check_open(caller, request));
@@ -153,11 +161,14 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
     // A descriptor that is already open stays usable.
     if (!request.write() && !request.truncate() &&
         get_previous_access(term_, *file, request) == 0) {
-      if (needs_rewrite_check(term_.state, *file) && !std::exchange(is_rewrite_checked, true)) {
-        CO_RETURN_IF_ERROR(co_await rewrites_.clear_if_rewritten(file->id));
+      if ((is_incomplete(*file) || needs_read_check(term_.state, *file)) &&
+          std::exchange(checked_file_id, file->id) != file->id) {
+        if (is_incomplete(*file)) {
+          CO_RETURN_IF_ERROR(co_await rewrites_.clear_if_rewritten(checked_file_id));
+        }
+        CO_RETURN_IF_ERROR(co_await read_guard_.check_whole_file(checked_file_id));
         continue;
       }
-      CO_RETURN_IF_ERROR(check_read_only_open(term_.state, *file));
     }
     if (is_read_only(request)) {
       const Layout* layout = grant_soft_layout(term_, *path.inode, caller.client_id);
@@ -254,7 +265,14 @@ void LayoutService::add_truncation(stored::Record& record, const Caller& caller,
 LayoutId LayoutService::write_layout(const Caller& caller, const pb::Open::Request& request,
                                      const InitialGrant& grant, stored::Record record) {
   const LayoutId layout_id = term_.allocate_id(record);
+  const File* file = term_.state.find_file(grant.file_id);  // Null if `record` creates it.
+  const bool is_idle = file != nullptr && may_start_idle(request, *file);
+  if (file != nullptr && request.write() && !is_idle) {
+    add_idle_state_end(record, *file,
+                       request.first_layout_id() != 0 ? request.first_layout_id() : layout_id);
+  }
   stored::Layout& layout = *record.add_mutations()->mutable_add_layout();
+  layout.set_is_idle(is_idle);
   layout.set_layout_id(layout_id);
   layout.set_file_id(grant.file_id);
   layout.set_client_id(caller.client_id);
@@ -295,11 +313,17 @@ Task<Result<pb::LayoutGet::Reply>> LayoutService::execute_layout_get(
   if (request.ends_append()) {
     CO_ASSIGN_OR_RETURN(const Layout* layout,
                         sessions_.get_own_layout(caller, request.layout_id()));
-    if (layout->is_append) {
-      stored::Record record;
-      record.add_mutations()->set_end_append(layout->id);
-      term_.write_record(std::move(record));
+    stored::Record record;
+    if (layout->is_append) record.add_mutations()->set_end_append(layout->id);
+    if (layout->is_idle) {
+      add_idle_state_end(record, term_.state.files.at(layout->file_id), layout->first_layout_id);
     }
+    if (!record.mutations().empty()) term_.write_record(std::move(record));
+  }
+  if (request.is_for_read()) {
+    CO_ASSIGN_OR_RETURN(const Layout* layout,
+                        sessions_.get_own_layout(caller, request.layout_id()));
+    CO_RETURN_IF_ERROR(co_await read_guard_.check_whole_file(layout->file_id));
   }
   if (request.is_commit_pending()) {
     CO_ASSIGN_OR_RETURN(const Layout* layout,

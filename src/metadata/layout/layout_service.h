@@ -6,7 +6,7 @@
 #include "metadata/layout/open_pacer.h"
 #include "metadata/namespace/directory_leases.h"
 #include "metadata/namespace/path_resolution.h"
-#include "metadata/namespace/rewrite_checker.h"
+#include "metadata/namespace/read_guard.h"
 #include "metadata/placement/repair.h"
 #include "protocol/layout.pb.h"
 
@@ -18,7 +18,8 @@ class LayoutService {
  public:
   LayoutService(Term& term, Sessions& sessions, const DataServers& servers, Grace& grace,
                 ConflictQueue& conflict_queue, LayoutEncoder& encoder, Repair& repair,
-                DirectoryLeases& directory_leases, UsageAuditor& auditor, RewriteChecker& rewrites)
+                DirectoryLeases& directory_leases, UsageAuditor& auditor, RewriteChecker& rewrites,
+                ReadGuard& read_guard)
       : term_(term),
         sessions_(sessions),
         servers_(servers),
@@ -28,7 +29,8 @@ class LayoutService {
         repair_(repair),
         directory_leases_(directory_leases),
         auditor_(auditor),
-        rewrites_(rewrites) {}
+        rewrites_(rewrites),
+        read_guard_(read_guard) {}
 
   Task<Result<pb::Open::Reply>> open_file(const Caller& caller, const pb::Open::Request& request);
   // Returns once its result is durable.
@@ -73,6 +75,7 @@ class LayoutService {
   DirectoryLeases& directory_leases_;
   UsageAuditor& auditor_;
   RewriteChecker& rewrites_;
+  ReadGuard& read_guard_;
   OpenPacer open_pacer_{term_};
 };
 

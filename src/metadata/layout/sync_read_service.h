@@ -2,14 +2,20 @@
 #pragma once
 
 #include "metadata/layout/layout_encoder.h"
+#include "metadata/namespace/read_guard.h"
 #include "protocol/layout.pb.h"
 
 namespace leasefs::metadata {
 
 class SyncReadService {
  public:
-  SyncReadService(Term& term, Sessions& sessions, Recalls& recalls, LayoutEncoder& encoder)
-      : term_(term), sessions_(sessions), recalls_(recalls), encoder_(encoder) {}
+  SyncReadService(Term& term, Sessions& sessions, Recalls& recalls, LayoutEncoder& encoder,
+                  ReadGuard& read_guard)
+      : term_(term),
+        sessions_(sessions),
+        recalls_(recalls),
+        encoder_(encoder),
+        read_guard_(read_guard) {}
 
   Task<Result<pb::SyncRead::Reply>> synchronize_read(const Caller& caller,
                                                      const pb::SyncRead::Request& request);
@@ -34,6 +40,7 @@ class SyncReadService {
   Sessions& sessions_;
   Recalls& recalls_;
   LayoutEncoder& encoder_;
+  ReadGuard& read_guard_;
   // Has an entry while run_rounds() runs for the file; null if no reader awaits the next round.
   absl::flat_hash_map<FileId, std::unique_ptr<Round>> next_rounds_;
   TaskScope scope_;

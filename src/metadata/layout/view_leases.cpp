@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/namespace/read_guard.h"
 #include "protocol/layout.pb.h"
 
 namespace leasefs::metadata {
@@ -38,8 +39,15 @@ ViewLeases::ViewLeases(Term& term, Sessions& sessions)
 Duration ViewLeases::grant_lease(const Layout& layout, ClusterTime ticket_expiry) {
   Duration duration = std::min(kDuration, Duration(ticket_expiry - term_.get_time()));
   if (duration <= 0s || is_revoking(layout.file_id)) return 0s;
-  if (layout.may_write) return duration;
-  if (term_.state.files.at(layout.file_id).open_transaction_count > 0) return 0s;
+  const File& file = term_.state.files.at(layout.file_id);
+  // Of the writable layouts, just the only writer reads without a request.
+  if (layout.may_write) {
+    return file.only_writer_id == layout.id &&
+                   needs_read_check(term_.state, file, layout.is_idle ? 0 : 1)
+               ? 0s
+               : duration;
+  }
+  if (file.open_transaction_count > 0 || needs_read_check(term_.state, file)) return 0s;
   duration = std::min(duration, term_.get_leader_lease_end() - term_.runtime.get_time());
   if (duration <= 0s) return 0s;
   add_holder(layout.file_id, layout.client_id, duration);

@@ -55,7 +55,7 @@ std::string MigrationService::describe_source_delay(const File& source, bool may
     }
   }
   // After the migration, the bytes that such a writer has rewritten would no longer count.
-  if (get_losses(source).has_loss() && source.open_transaction_count > 0) {
+  if (may_lack_writes(source) && source.open_transaction_count > 0) {
     return "it may have lost writes, and is open for writing";
   }
   if (!source.aborted_layout_ids.empty() || has_merge(term_.state, source.id)) {

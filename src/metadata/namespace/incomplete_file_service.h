@@ -10,13 +10,6 @@ namespace leasefs::metadata {
 // A read-only extended attribute of incomplete files. Its value is the highest lost offset.
 inline constexpr std::string_view kIncompleteAttributeName = "user.leasefs.incomplete";
 
-// True if the nearest setting of `requires_complete` at or above a name of the inode is true.
-bool requires_complete(const State& state, const Inode& inode);
-// True if a read-only open of `file` depends on whether it has been rewritten.
-bool needs_rewrite_check(const State& state, const File& file);
-// Fails with kDataLost if the file is in either state and requires_complete() holds.
-Status check_read_only_open(const State& state, const File& file);
-
 class IncompleteFileService {
  public:
   IncompleteFileService(Term& term, Sessions& sessions, Recalls& recalls, NamespaceService& names,
@@ -27,19 +20,23 @@ class IncompleteFileService {
       const Caller& caller, const pb::MarkIncomplete::Request& request);
   Task<Result<pb::AcceptLoss::Reply>> accept_loss(const Caller& caller,
                                                   const pb::AcceptLoss::Request& request);
-  // Has the writers of the source, or of the files directly in it, commit or report their writes.
-  // Fails with kDataLost if the state of such a file then forbids the rename.
+  // These two have the writers of the source, or of the files at any depth below it, commit or
+  // report their writes. They fail with kDataLost if the state of such a file then forbids a new
+  // name.
   Task<Result<pb::Rename::Reply>> rename_if_complete(const Caller& caller,
                                                      const pb::Rename::Request& request);
+  Task<Result<pb::Link::Reply>> link_if_complete(const Caller& caller,
+                                                 const pb::Link::Request& request);
 
  private:
-  // Returns those that have a loss or are open for writing.
-  [[nodiscard]] std::vector<FileId> find_source_files(const Caller& caller,
-                                                      const pb::Rename::Request& request) const;
+  // Returns the files below the source that the new name makes final.
+  template <typename Request>
+  Task<Result<absl::btree_set<FileId>>> check_source(const Caller& caller, const Request& request);
   // Returns the files of which a writer has ended meanwhile without a commit.
-  Task<absl::btree_set<FileId>> flush_writers(const Caller& caller, std::vector<FileId> file_ids);
-  [[nodiscard]] bool replaces_file(const Caller& caller, const pb::Rename::Request& request,
-                                   const File& file) const;
+  Task<absl::btree_set<FileId>> flush_writers(const Caller& caller,
+                                              absl::btree_set<FileId> file_ids);
+  // Writers that were aborted before the last rewrite of these files can no longer mark them.
+  void retire_aborts(const absl::btree_set<FileId>& file_ids);
   // Tells the holders of the file's layouts that its view has changed.
   void announce_view(FileId file_id);
   Task<> announce_views();

@@ -208,7 +208,7 @@ void add_size_change(stored::Record& record, const Term& term, const File& file,
   change.set_file_id(file.id);
   change.set_size(size);
   change.set_is_truncate(is_truncate);
-  if (size == 0 && is_truncate) change.set_time(term.get_time());
+  if (is_truncate) change.set_time(term.get_time());
   if (size < file.size) term.add_epoch_fence(record, file);
 }
 

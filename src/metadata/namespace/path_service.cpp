@@ -6,6 +6,7 @@
 
 #include "metadata/layout/soft_layout_service.h"
 #include "metadata/namespace/permissions.h"
+#include "metadata/namespace/read_guard.h"
 
 namespace leasefs::metadata {
 
@@ -40,8 +41,9 @@ Task<Result<pb::StatPath::Reply>> PathService::stat_path(const Caller& caller,
   }
   const bool is_complete = resolved && !has_ended;
   if (request.needs_leases()) directory_leases_.lease_path(caller, reply);
-  if (request.opens_last_step() && is_complete && sessions_.check_caller(caller) &&
-      !reply.steps().rbegin()->is_incomplete() && !reply.steps().rbegin()->may_be_incomplete() &&
+  const File* file = is_complete ? term_.state.find_file(resolved->inode->get_id()) : nullptr;
+  if (request.opens_last_step() && file != nullptr && sessions_.check_caller(caller) &&
+      !may_lack_writes(*file) && !needs_read_check(term_.state, *file) &&
       check_access(caller.credentials, *resolved->inode, R_OK)) {
     if (const Layout* layout = grant_soft_layout(term_, *resolved->inode, caller.client_id)) {
       encoder_.encode_layout(*layout, 0, *reply.mutable_layout());

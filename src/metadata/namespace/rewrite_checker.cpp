@@ -31,6 +31,22 @@ auto make_missing_rewrite_error(FileId file_id, uint32_t stripe) {
   return make_error(ErrorCode::kDataLost, "stripe {} of file {} is not rewritten", stripe, file_id);
 }
 
+pb::CheckRewrite::Request make_rewrite_request(const File& file, ByteRange range) {
+  const LossState& losses = get_losses(file);
+  const Striping striping = file.placement.get_striping();
+  pb::CheckRewrite::Request request;
+  request.set_file_id(file.get_storage_id());
+  request.set_stripe_unit(striping.stripe_unit);
+  request.set_stripe_count(striping.stripe_count);
+  request.set_start_offset(range.offset);
+  request.set_end_offset(range.end);
+  request.set_first_layout_id(losses.first_later_layout_id);
+  request.set_loss_time(losses.loss_time);
+  request.mutable_excluded_layout_ids()->Add(losses.excluded_layout_ids.begin(),
+                                             losses.excluded_layout_ids.end());
+  return request;
+}
+
 }  // namespace
 
 RewriteChecker::RewriteChecker(Term& term, DataServers& servers)
@@ -63,7 +79,10 @@ Task<> RewriteChecker::check_in_background(FileId file_id) {
 bool RewriteChecker::may_be_rewritten(const File& file, bool are_writers_flushed) const {
   const LossState& losses = get_losses(file);
   const uint64_t* checked_change_count = find_value(checked_change_counts_, file.id);
-  if (!losses.has_loss() || file.size == 0 || file.size < losses.lost_end ||
+  // Without a loss, the result decides whether an aborted writer can still mark the file.
+  const bool has_later_abort = losses.history.abort_count > losses.history.rewritten_abort_count;
+  if (!(losses.has_loss() || (are_writers_flushed && has_later_abort)) || file.size == 0 ||
+      file.size < losses.lost_end ||
       (checked_change_count != nullptr && *checked_change_count == file.change_count)) {
     return false;
   }
@@ -101,40 +120,55 @@ Task<Status> RewriteChecker::clear_if_rewritten(FileId file_id, bool are_writers
   spdlog::info("file {} has been rewritten since its loss, and is complete", file_id);
   checked_change_counts_.erase(file_id);
   stored::Record record;
-  add_loss_removal(record, file_id);
+  add_loss_removal(record, file_id).set_is_rewrite(true);
   term_.write_record(std::move(record));
   co_return Status();
 }
 
+Task<Status> RewriteChecker::check_range(const File& file, ByteRange range) {
+  if (file.size == 0 || (range.end > file.size && get_losses(file).lost_end > file.size)) {
+    co_return make_error(ErrorCode::kDataLost, "the end of file {} is not rewritten", file.id);
+  }
+  // The end of the file counts as rewritten if its last byte is.
+  range = {std::min(range.offset, file.size - 1), std::min(range.end, file.size)};
+  absl::btree_set<LayoutId> unknown_layout_ids;
+  co_return co_await check_stripes(make_rewrite_request(file, range), unknown_layout_ids);
+}
+
 Task<Status> RewriteChecker::check_file(const File& file) {
   const LossState& losses = get_losses(file);
-  const Striping striping = file.placement.get_striping();
-  pb::CheckRewrite::Request request;
-  request.set_file_id(file.get_storage_id());
-  request.set_stripe_unit(striping.stripe_unit);
-  request.set_stripe_count(striping.stripe_count);
-  request.set_end_offset(file.size);
-  request.set_first_layout_id(losses.first_later_layout_id);
-  request.mutable_excluded_layout_ids()->Add(losses.excluded_layout_ids.begin(),
-                                             losses.excluded_layout_ids.end());
+  const bool is_range_known =
+      is_incomplete(file) && losses.lost_offset && losses.unreported_layout_ids.empty();
+  pb::CheckRewrite::Request request =
+      make_rewrite_request(file, is_range_known ? ByteRange{*losses.lost_offset, losses.lost_end}
+                                                : ByteRange{0, file.size});
   request.mutable_unreported_layout_ids()->Add(losses.unreported_layout_ids.begin(),
                                                losses.unreported_layout_ids.end());
-  // Any stripe may have the batches of an unreported writer.
-  const uint64_t end_offset = losses.unreported_layout_ids.empty() ? file.size : kMaxFileSize;
-  const uint64_t stripe_count =
-      std::min<uint64_t>(striping.stripe_count, ((end_offset - 1) / striping.stripe_unit) + 1);
   // The writes of a layout without a stored batch may lie anywhere.
   absl::btree_set<LayoutId> unknown_layout_ids;
   if (may_be_header_update(file)) unknown_layout_ids = losses.unreported_layout_ids;
-  // Most files fail at their first byte, and the other servers then need not load an index.
-  CO_RETURN_IF_ERROR(co_await check_stripe(request, 0, unknown_layout_ids));
-  TaskGroup checks(term_.runtime, kMaxRunningStripeCheckCount);
-  for (uint32_t stripe = 1; stripe < stripe_count; ++stripe) {
-    co_await checks.start_task(check_stripe(request, stripe, unknown_layout_ids));
-  }
-  CO_RETURN_IF_ERROR(co_await checks.finish());
+  CO_RETURN_IF_ERROR(co_await check_stripes(request, unknown_layout_ids));
   if (!unknown_layout_ids.empty()) co_return make_missing_rewrite_error(request.file_id(), 0);
   co_return Status();
+}
+
+Task<Status> RewriteChecker::check_stripes(pb::CheckRewrite::Request request,
+                                           absl::btree_set<LayoutId>& unknown_layout_ids) {
+  // Any stripe may have the batches of an unreported writer.
+  const uint64_t end_offset =
+      request.unreported_layout_ids().empty() ? request.end_offset() : kMaxFileSize;
+  const uint64_t first_unit = request.start_offset() / request.stripe_unit();
+  const uint64_t end_unit =
+      std::min(first_unit + request.stripe_count(), ((end_offset - 1) / request.stripe_unit()) + 1);
+  // Most files fail at their first byte, and the other servers then need not load an index.
+  CO_RETURN_IF_ERROR(
+      co_await check_stripe(request, first_unit % request.stripe_count(), unknown_layout_ids));
+  TaskGroup checks(term_.runtime, kMaxRunningStripeCheckCount);
+  for (uint64_t unit = first_unit + 1; unit < end_unit; ++unit) {
+    co_await checks.start_task(
+        check_stripe(request, unit % request.stripe_count(), unknown_layout_ids));
+  }
+  co_return co_await checks.finish();
 }
 
 Task<Status> RewriteChecker::check_stripe(pb::CheckRewrite::Request request, uint32_t stripe,

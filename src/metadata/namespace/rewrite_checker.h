@@ -1,5 +1,5 @@
-// Clears the loss states of a file once its data servers show a full rewrite: every byte below its
-// size and its highest lost offset comes from a descriptor that was opened after the loss.
+// Clears the loss states of a file once its data servers show a rewrite: every byte that may be
+// lost comes from a descriptor that was opened after the loss, and has a later stamp.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -22,12 +22,16 @@ class RewriteChecker {
   Task<Status> clear_if_rewritten(FileId file_id, bool are_writers_flushed = false);
   // The same in the background, unless the file is open for writing.
   void start_check(FileId file_id);
+  // Fails with kDataLost unless every byte that a read of `range` depends on has been rewritten.
+  Task<Status> check_range(const File& file, ByteRange range);
 
  private:
   [[nodiscard]] bool may_be_rewritten(const File& file, bool are_writers_flushed) const;
-  // These two fail with kDataLost if a byte has not been rewritten.
+  // These three fail with kDataLost if a byte has not been rewritten.
   Task<Status> check_file(const File& file);
-  // Removes the layouts of which the replica has had a batch from `unknown_layout_ids`.
+  // These two remove the layouts of which a replica has had a batch from `unknown_layout_ids`.
+  Task<Status> check_stripes(pb::CheckRewrite::Request request,
+                             absl::btree_set<LayoutId>& unknown_layout_ids);
   Task<Status> check_stripe(pb::CheckRewrite::Request request, uint32_t stripe,
                             absl::btree_set<LayoutId>& unknown_layout_ids);
   Task<> check_in_background(FileId file_id);

@@ -131,7 +131,7 @@ void RecordApplier::convert_legacy_losses() {
   for (const auto& [file_id, losses] : std::exchange(state_.legacy.losses, {})) {
     File* file = find_value(state_.files, file_id);
     if (file == nullptr) continue;
-    clear_losses(*file);
+    clear_losses(*file, /*is_rewrite=*/false);
     import_losses(*file, losses);
   }
 }

@@ -126,7 +126,13 @@ class RecordApplier {
   void change_losses(File& file, absl::FunctionRef<void(LossState&)> change);
   Status add_loss(const stored::AddLoss& loss);
   Status report_loss(const stored::LossReport& report);
-  void clear_losses(File& file);
+  void clear_losses(File& file, bool is_rewrite);
+  // Drops what a file needs only while it has a writer or a loss.
+  void release_losses(File& file);
+  Status retire_aborts(FileId file_id);
+  Status end_idle_state(FileId file_id, LayoutId writer_id);
+  // Call it before `inode` loses a name.
+  void keep_require_complete(const Inode& inode);
   void record_unclean_end(File& file, const Layout& layout, const stored::RemoveLayout& removal);
   // Call these two before the size changes.
   void record_commit_after_loss(File& file, const Layout& layout, const stored::Commit& commit);

@@ -81,6 +81,7 @@ void encode_file(const File& file, absl::flat_hash_set<uint64_t>& ring_ids, stor
   message.set_excess_bytes(file.allocation.excess_bytes);
   message.set_truncate_time(file.truncate_time);
   message.set_growth_layout_id(file.growth_layout_id);
+  message.set_keeps_require_complete(file.keeps_require_complete);
   encode_released_ranges(file.released, *message.mutable_released());
   message.set_released_expiry(file.released_expiry);
   encode_released_ranges(file.fenced, *message.mutable_fenced());
@@ -138,6 +139,7 @@ void encode_layout(const State& state, const Layout& layout, stored::Layout& mes
   message.set_is_executing(layout.is_executing);
   message.set_is_append(layout.is_append);
   message.set_is_superseded(layout.is_superseded);
+  message.set_is_idle(layout.is_idle);
   if (layout.first_layout_id != layout.id) message.set_first_layout_id(layout.first_layout_id);
   message.set_last_transaction(layout.last_transaction);
 }

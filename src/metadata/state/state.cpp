@@ -219,6 +219,11 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
       return add_loss(mutation.add_loss());
     case Kind::kEndAppend:
       return end_append(mutation.end_append());
+    case Kind::kEndIdleState:
+      return end_idle_state(mutation.end_idle_state().file_id(),
+                            mutation.end_idle_state().writer_id());
+    case Kind::kRetireAborts:
+      return retire_aborts(mutation.retire_aborts());
     case Kind::kAdvanceEpoch:
       return advance_epoch(mutation.advance_epoch());
     case Kind::kSetPlacement:

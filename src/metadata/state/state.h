@@ -103,6 +103,7 @@ struct File {
 
   absl::btree_set<LayoutId> layout_ids;
   absl::btree_set<LayoutId> writer_ids;  // Layouts with a writable segment.
+  absl::btree_set<LayoutId> idle_layout_ids;
   // Layouts with an IOMODE_WRITE segment, ordered by the end of their last one.
   absl::btree_set<std::pair<uint64_t, LayoutId>> shared_writers;
   absl::btree_set<ExclusiveSegment> exclusive_segments;
@@ -114,9 +115,11 @@ struct File {
   uint32_t lost_transaction_count = 0;
   std::unique_ptr<LossState> losses;  // Read it with get_losses().
   ClusterTime truncate_time = 0;      // Of the last truncate to 0.
-  // The latest descriptor whose commit has extended the file or filled a hole. It is 0 after the
-  // last writer has closed a file without a loss.
+  // The latest descriptor whose commit has extended the file or filled a hole, or the last id
+  // before a truncate. It is 0 after the last writer has closed a file without a loss.
   LayoutId growth_layout_id = 0;
+  // It has lost a name below require_complete, and has had a loss or a writer ever since.
+  bool keeps_require_complete = false;
   // Replicas have uncommitted batches from before a restore. Their abort record waits for the
   // file's next record, so that a later backup still matches the replicas until then.
   bool has_stale_batches = false;
@@ -131,6 +134,10 @@ struct File {
   // The id of the file in tickets, and in all messages to and from data servers.
   [[nodiscard]] FileId get_storage_id() const {
     return foreign_storage_id != 0 ? foreign_storage_id : id;
+  }
+  // Of the layouts that are open for writing, and not idle.
+  [[nodiscard]] uint32_t count_active_writers() const {
+    return open_transaction_count - idle_layout_ids.size();
   }
   [[nodiscard]] uint32_t get_replica_count() const { return placement.scheme.get_replica_count(); }
   [[nodiscard]] uint32_t get_restore_number(uint32_t stripe) const {
@@ -151,10 +158,11 @@ struct Layout {
   bool is_executing = false;  // The handle of a running program.
   bool is_append = false;     // This and the next are as in pb::Open.
   LayoutId first_layout_id = 0;
-  bool is_superseded = false;  // As in pb::Layout.
+  bool is_superseded = false;  // This and the next are as in pb::Layout.
+  bool is_idle = false;
 
   // True if its end without a close sets may_be_incomplete.
-  [[nodiscard]] bool sets_loss_state() const { return may_write && !is_append; }
+  [[nodiscard]] bool sets_loss_state() const { return may_write && !is_append && !is_idle; }
   [[nodiscard]] bool is_writer() const { return segments.overlaps(kWholeFile, pb::IOMODE_WRITE); }
 };
 
@@ -220,10 +228,11 @@ struct State {
   absl::btree_set<FileId> written_file_ids;     // Files whose writer_ids is not empty.
   absl::btree_set<FileId> writable_file_ids;    // Files whose open_transaction_count is not 0.
   absl::btree_set<FileId> incomplete_file_ids;
-  absl::btree_set<FileId> loss_file_ids;      // Files for which LossState::has_loss() holds.
-  absl::btree_set<FileId> retained_file_ids;  // See stored::RetainFile.
-  FileIdSet file_ids_with_records;            // Of any stripe.
-  FileIdSet file_ids_with_aborts;             // Files whose aborted_layout_ids is not empty.
+  absl::btree_set<FileId> loss_file_ids;  // Files for which LossState::has_loss() holds.
+  absl::btree_set<FileId> file_ids_with_unretired_aborts;  // See stored::LossState.
+  absl::btree_set<FileId> retained_file_ids;               // See stored::RetainFile.
+  FileIdSet file_ids_with_records;                         // Of any stripe.
+  FileIdSet file_ids_with_aborts;  // Files whose aborted_layout_ids is not empty.
   ReplicaIndex replicas;
   // By file and stripe.
   std::map<std::pair<FileId, uint32_t>, stored::ReplicaMerge> replica_merges;

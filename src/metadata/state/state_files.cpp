@@ -86,6 +86,7 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
             .lost_transaction_count = message.lost_transaction_count(),
             .truncate_time = message.truncate_time(),
             .growth_layout_id = message.growth_layout_id(),
+            .keeps_require_complete = message.keeps_require_complete(),
             .has_stale_batches = message.has_stale_batches(),
             .restore_numbers = {message.restore_numbers().begin(), message.restore_numbers().end()},
             .released = decode_released_ranges(message.released()),
@@ -118,6 +119,7 @@ void RecordApplier::delete_file(File& file) {
   state_.file_ids_with_aborts.set_membership(file_id, false);
   state_.incomplete_file_ids.erase(file_id);
   state_.loss_file_ids.erase(file_id);
+  state_.file_ids_with_unretired_aborts.erase(file_id);
   state_.migrations.erase(file_id);
   state_.file_ids_by_storage_id.erase(file.foreign_storage_id);
   effects_.deleted_files.push_back(std::move(file));

@@ -36,11 +36,13 @@ Status RecordApplier::add_layout(const stored::Layout& message) {
              .is_append = message.is_append(),
              .first_layout_id =
                  message.first_layout_id() != 0 ? message.first_layout_id() : message.layout_id(),
-             .is_superseded = message.is_superseded()});
+             .is_superseded = message.is_superseded(),
+             .is_idle = message.is_idle()});
   if (!is_new) return make_error(ErrorCode::kCorrupt, "layout {} exists", message.layout_id());
   Layout& layout = position->second;
   client->layout_ids.insert(layout.id);
   file->layout_ids.insert(layout.id);
+  if (layout.is_idle) file->idle_layout_ids.insert(layout.id);
   if (layout.may_write && ++file->open_transaction_count == 1) {
     state_.writable_file_ids.insert(file->id);
   }
@@ -90,7 +92,9 @@ Status RecordApplier::remove_layout(const stored::RemoveLayout& change) {
   const LayoutId layout_id = change.layout_id();
   ASSIGN_OR_RETURN(Layout * layout, get_layout(layout_id));
   File& file = get_layout_file(*layout);
-  if (change.is_abort() && layout->has_been_writable) abort_transaction(file, layout_id);
+  if (change.is_abort() && layout->has_been_writable && !layout->is_idle) {
+    abort_transaction(file, layout_id);
+  }
   if (change.abort_time() != 0 &&
       (layout->is_writer() || (layout->may_write && change.includes_writers_without_segments()))) {
     record_unclean_end(file, *layout, change);
@@ -102,9 +106,11 @@ Status RecordApplier::remove_layout(const stored::RemoveLayout& change) {
   if (layout->may_write && --file.open_transaction_count == 0) {
     state_.writable_file_ids.erase(file.id);
     if (!get_losses(file).has_loss()) file.growth_layout_id = 0;
+    release_losses(file);
   }
   if (layout->is_executing) --file.execution_count;
   file.layout_ids.erase(layout_id);
+  file.idle_layout_ids.erase(layout_id);
   Client& client = state_.clients.at(layout->client_id);
   if (layout->sets_loss_state() && client.is_silent()) --file.silent_writer_count;
   client.layout_ids.erase(layout_id);

@@ -74,7 +74,9 @@ Status RecordApplier::finish_migration(const stored::FinishMigration& change) {
   for (const LayoutId layout_id : source->layout_ids) {
     state_.layouts.at(layout_id).is_superseded = true;
   }
-  if (source->losses) {
+  // A writer that is still open may have crashed before the copy began.
+  if (source->losses ||
+      (source->open_transaction_count > 0 && record_.format_version() >= kWriteTimeFormatVersion)) {
     change_losses(*source, [&](LossState& losses) {
       // The copied extents have the target's layout ids, which must not count as a rewrite.
       losses.first_later_layout_id = state_.next_id;

@@ -116,6 +116,7 @@ Status RecordApplier::remove_entry(const stored::Entry& entry) {
   state_.entries.set_entry(entry.directory_id(), entry.name(), 0);
   --directory->entry_count;
   ASSIGN_OR_RETURN(Inode * inode, get_inode(removed_id));
+  keep_require_complete(*inode);
   const UsageUpdate update(state_, inode->get_id());
   if (--inode->link_count == 0 || inode->is_directory()) {
     charge_unlinked_file(inode->get_id(), state_.usage.find_quota_directory(entry.directory_id()));

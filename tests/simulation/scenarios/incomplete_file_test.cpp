@@ -228,6 +228,9 @@ TEST_F(IncompleteFileScenario, EvictedWriterDoesNotMarkTheNextCheckpoint) {
   ASSERT_THAT(run_task(open_file(rewriter, pb::IOMODE_WRITE, /*truncates=*/true)), is_ok());
   ASSERT_THAT(run_task(rewriter.write_text(0, "news")), is_ok());
   ASSERT_THAT(run_task(rewriter.file->close_file()), is_ok());
+  ASSERT_THAT(run_task(rename_path(*rewriter.machine.get_session(), kPath, "/good")), is_ok());
+  ASSERT_THAT(run_task(rename_path(*rewriter.machine.get_session(), "/good", kPath)), is_ok());
+  fail_over();
   pb::MarkIncomplete::Request report;  // Of a write that the client accepts only now.
   report.set_ticket(writer.file->get_file().get_ticket());
   report.set_last_stamp(INT64_MAX);
@@ -238,7 +241,7 @@ TEST_F(IncompleteFileScenario, EvictedWriterDoesNotMarkTheNextCheckpoint) {
 }
 
 TEST_F(IncompleteFileScenario, UnansweredOpenLeavesNoUnreportedLoss) {
-  commit_writes({{0, "data"}});
+  open_reader();  // It creates the file empty, so the writer's layout is not idle.
   Client& writer = connect_client();
   hold_frames<pb::Open>(writer, FrameKind::kReply);
   auto open = start_task(open_file(writer));
@@ -331,7 +334,7 @@ TEST_F(IncompleteFileScenario, WritesAfterATruncateAreMarkedAlthoughTheirHandleI
   EXPECT_EQ(get_lost_ranges(), "0-4");
 }
 
-TEST_F(IncompleteFileScenario, OnlyAFullRewriteOrATruncateToZeroClearsTheMark) {
+TEST_F(IncompleteFileScenario, OnlyALaterDescriptorOrATruncateClearsTheMark) {
   commit_writes({{0, "head"}});
   Client& earlier_writer = add_client();
   lose_writes({{4, std::string(96, 'L')}});
@@ -343,15 +346,52 @@ TEST_F(IncompleteFileScenario, OnlyAFullRewriteOrATruncateToZeroClearsTheMark) {
   ASSERT_THAT(run_task(earlier_writer.write_text(0, std::string(95, 'c'))), is_ok());
   ASSERT_THAT(run_task(earlier_writer.file->close_file()), is_ok());
   EXPECT_EQ(get_lost_ranges(), "none");
-  commit_writes({{1, std::string(94, 'd')}});
+  commit_writes({{5, std::string(90, 'd')}});
   EXPECT_EQ(get_lost_ranges(), "none");
-  commit_writes({{0, "d"}});
+  commit_writes({{4, "d"}});
   simulator.run_for(1s);
   EXPECT_FALSE(describe_layout().attributes().is_incomplete());  // Without a call that checks.
 
   lose_writes({{500, "LOST"}});
   ASSERT_THAT(run_task(add_client().file->truncate_file(0, /*grow_only=*/false)), is_ok());
   EXPECT_EQ(get_lost_ranges(), "");
+}
+
+TEST_F(IncompleteFileScenario, LaterCallCuresALostWriteOnlyIfItCoversIt) {
+  for (int variant = 0; variant < 8; ++variant) {
+    const bool is_truncate = (variant & 1) != 0;
+    const bool is_report_late = (variant & 2) != 0;
+    const bool is_covered = (variant & 4) != 0;
+    commit_writes({{0, std::string(900, 'o')}});
+    ASSERT_THAT(accept_loss(0), is_ok());
+    Client& writer = add_expired_writer({{300, std::string(300, 'L')}});
+    if (!is_report_late) expect_failed_close(writer);
+    const uint64_t offset = is_covered ? 300 : 301;
+    if (is_truncate) {
+      Client& truncater = add_client();
+      ASSERT_THAT(run_task(truncater.file->truncate_file(offset, /*grow_only=*/false)), is_ok());
+      ASSERT_THAT(run_task(truncater.file->close_file()), is_ok());
+    } else {
+      commit_writes({{offset, std::string(600 - offset, 'n')}});
+    }
+    fail_over();
+    if (is_report_late) expect_failed_close(writer);
+    EXPECT_EQ(get_lost_ranges(), is_covered ? "" : "300-301") << "variant " << variant;
+  }
+}
+
+TEST_F(IncompleteFileScenario, FillValuesBetweenTheDisconnectionAndALostWriteAreNoRewrite) {
+  Client& writer = add_client();
+  add_client();  // It ends the status of the only writer.
+  cluster.get_network().break_connections(writer.machine.get_node());
+  simulator.run_for(1ms);
+  set_blocked_from_metadata_servers(writer.machine, true);
+  simulator.run_for(500ms);
+  commit_writes({{0, "FILLFILL"}});
+  ASSERT_THAT(run_task(writer.write_text(0, "LOST")), is_ok());
+  simulator.run_for(kLease + 2s);
+  expect_failed_close(writer);
+  EXPECT_EQ(get_lost_ranges(), "0-4");
 }
 
 TEST_F(IncompleteFileScenario, DescriptorThatIsReopenedAfterTheLossRewritesNothing) {
@@ -488,11 +528,14 @@ TEST_F(IncompleteFileScenario, MarkedFileAndItsDirectoryCannotBeRenamed) {
   *creation.mutable_location() = client::make_location("/run");
   creation.set_mode(S_IFDIR | 0755);
   ASSERT_THAT(run_task(session.call(creation)), is_ok());
-  lose_writes({{0, "LOST"}});
+  commit_writes({{0, "olds"}});
   pb::Link::Request link;
   *link.mutable_source() = client::make_location(kPath);
   *link.mutable_target() = client::make_location("/run/part");
   ASSERT_THAT(run_task(session.call(link)), is_ok());
+  lose_writes({{0, "LOST"}});
+  *link.mutable_target() = client::make_location("/good");
+  EXPECT_THAT(run_task(session.call(link)), fails_with(ErrorCode::kDataLost));
   EXPECT_THAT(run_task(rename_path(session, kPath, "/good")), fails_with(ErrorCode::kDataLost));
   EXPECT_THAT(run_task(rename_path(session, "/run", "/good")), fails_with(ErrorCode::kDataLost));
 

@@ -215,6 +215,19 @@ TEST_F(MigrationScenario, RewriteMustStillReachTheEndOfAbortedBatches) {
   EXPECT_FALSE(fetch_checked_attributes().may_be_incomplete());
 }
 
+TEST_F(MigrationScenario, CopyBeforeTheEvictionOfACrashedWriterIsNoRewrite) {
+  Client& writer = add_client();
+  ASSERT_THAT(run_task(writer.write_text(0, content_)), is_ok());
+  ASSERT_THAT(run_task(recall_file()), is_ok());
+  writer.file.reset();  // A file must not outlive its process.
+  writer.machine.crash_process();
+  simulator.run_for(500ms);
+  ASSERT_THAT(run_task(migrate_file(connect_client())), is_ok());
+  ASSERT_EQ(describe_layout().attributes().open_transaction_count(), 1);
+  simulator.run_for(3 * kLease);
+  EXPECT_TRUE(fetch_checked_attributes().may_be_incomplete());
+}
+
 enum class Victim { kMigrator, kMetadataServer, kDataServers };
 
 class InterruptedMigrationScenario

@@ -1,0 +1,55 @@
+# The rules of incomplete files, with a model
+
+## Problem
+
+Testers, who were models, broke the [two states](two-loss-states.md) in both directions after one ordinary fault: partial checkpoints replaced good ones or were read, and whole ones were blocked.
+No recorded history tested a refused rename, and no checker mentioned `may_be_incomplete`.
+
+## Decision
+
+The rules, in order of precedence:
+
+1. Nothing that was refused becomes a silent loss or a wrong read. Doubt keeps the mark.
+2. A loss has the time of its write call. Only a later overwrite or truncate cures it. A migration cures nothing.
+3. No name escapes: a link, and the rename of any directory above the file, follow the rule of a rename.
+4. Below `require_complete`, no descriptor reads a file that may lack writes, except for the bytes that a later job has written.
+5. Only a descriptor of a job that writes marks a file.
+6. A requeued job needs no operator.
+
+`tests/history/loss_model.py` states them for one file. For each history it gives the marks that are permitted: set while a loss is certain and uncured, clear once a requeued job has replaced all that may be lost, and either in between.
+`test_loss_history.py` compares mounts with it on random opens, writes, stores, truncates, locks, links, renames, crashes, stalls, evictions, refused writes, late reports, requeues, migrations and failovers.
+After each step it checks both states and a read of every block. A partition is a stall there; the simulator's scenarios have the real ones.
+
+### Times
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| What dates a report? | Its last stamp, or its arrival for writes without one | The abort, which precedes the writes of a mount that does not know of it |
+| What does an overwrite need? | A stamp after that time, **and** a descriptor from after the eviction | The stamp alone. A surviving rank's data sieving reads the gap as zeros before the report arrives, and writes them back. |
+| And for a write after the eviction? | A descriptor from after the report | The stamp. An only writer merges adjacent writes under the later stamp, so fill values would look later than the lost write. |
+| Which bytes? | The hull of the lost writes. After a crash or a refusal, all. | The exact ranges, which would need a second search in each replica. After a refusal, `ompio` skips blocks that the mount never sees. |
+| When can an evicted writer no longer mark? | Once the file has been rewritten, and has then got a new name | After the rewrite alone: `MPI_File_set_size` of its own job looks the same |
+
+The last row has a cost. An evicted rank that writes on after a requeued job has rewritten the file **in place** marks it, although its bytes stay readable. Before, a truncate to 0 had silenced it.
+
+### Reads
+
+The metadata server refuses the request that precedes each read, and grants no view lease that would skip it. So clients keep no state for this, and one rule covers earlier descriptors too.
+
+- A read-only open or read first asks each writer whether it lives, and waits until it answers or is silent. A flush was rejected: a reader would evict a writer that only pauses.
+- A read on a writable handle already flushes the other writers. In a marked file, the replicas then say whether its range has been rewritten. A read that is partly old fails as a whole, because netCDF and `ompio` ignore a short count.
+- The comparison of a write-back is exempt, or a neighbour's crash would lose its stores.
+
+**Cost.** Below `require_complete`, each read-only read of a file that is open for writing takes a round of callbacks, which concurrent readers share. Closed files and other directories pay nothing.
+A job that must read old bytes to rewrite a marked file, by data sieving or through a mapping, has to remove or truncate it first.
+
+### Idle layouts
+
+An `O_RDWR` open of a file that has bytes and no writer is *idle*, and its end marks nothing. Its first write, truncate or page read ends that state.
+
+**Wrong guess.** The first design ended it for that layout alone. But a rank that crashes before its first write sends the same messages as a reader, and the others then complete a file with its part missing, which 0.3.0 marked.
+So the first writer ends the state of all layouts, also of those that were aborted while it was open. Only clients that were silent before it opened the file stay idle, as a dead reader beside its requeued job does.
+
+Withholding the write segment was rejected: a single reader would lose its reads without a request.
+
+**Cost.** One LAYOUTGET before the first write of each mount that opens an existing, unused file with `O_RDWR`, and one journal record for the file. A checkpoint into a new or truncated file pays nothing.
