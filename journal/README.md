@@ -31,6 +31,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [clock-violations](clock-violations.md) | A probe before each commit, and a drift allowance that narrows to the measured rate | A stopped clock fails the commit; it had reordered 10 of 10 writes |
 | [incomplete-mark](incomplete-mark.md) | A mount reports the ranges of lost writes, and the file keeps them | Lost bytes give `EIO` in place of zeros, and the file cannot be renamed |
 | [remaining-losses](remaining-losses.md) | Lost tails, `mv`, restores of restrictions and silent readers; what became of each loss of 0.2.0 | The causes of the rows that stay open |
+| [loss-rules](loss-rules.md) | A loss has the time of its write call; `require_complete` checks each read; idle layouts; a model of the rules | The comparison with the model fails on 0.3.0 |
 | [two-loss-states](two-loss-states.md) | Two states with exact rules; replicas record lost writes and verify rewrites; a rank is known by its environment | None of 24 jobs of three MPI libraries replaced its checkpoint at a quota or on a full cluster |
 | [eviction-timeout](eviction-timeout.md) | Tickets expire after a lease; the lease ends after 120 s or on a conflict | A stall of 100 s costs no write or lock, where 13 s had |
 | [hard-mount](hard-mount.md) | The calls of a mount wait through an outage, and log the reason | No timeout loses the writes of a program that ignores errors |
@@ -564,6 +565,11 @@ Fixed; an entry names any part that remains:
 - [`leasefs rm '[old]'` removed `old`](bugs/arguments-in-brackets.md)
 - [`trash purge .` after a failed `cd` emptied the whole trash](bugs/tree-command-selects-other-tree.md)
 - [`purge` removed a file that was read seconds ago](bugs/purge-after-lowered-access-time.md)
+- [A loss was dated to the eviction, so a partial checkpoint replaced the good one](bugs/loss-dated-to-eviction.md)
+- [A migration counted as the rewrite of a crashed writer's file](bugs/migration-counts-as-rewrite.md)
+- [Partial checkpoints were read below `require_complete`](bugs/partial-checkpoint-is-read.md)
+- [A marked file escaped through a link or a higher directory](bugs/marked-file-gets-a-new-name.md)
+- [The crash of a reader made the last good checkpoint unreadable](bugs/reader-crash-marks-checkpoint.md)
 
 ## Superseded decisions
 
