@@ -24,6 +24,8 @@ struct SharedContext {
   uint64_t loaded_index_bytes = 0;      // Of the replicas of all disks, as last measured.
   // Until then, a refused request waits for index memory, and indexes of any age are unloaded.
   LocalTime index_shortage_end_time{};
+  // Until then, a disk waits for a file descriptor, and all disks unload their unused logs.
+  LocalTime descriptor_shortage_end_time{};
   bool has_missing_disk = false;  // A configured directory is not in use.
   size_t hung_disk_count = 0;     // Those that a recent `disk_timeout` keeps out of use.
 };

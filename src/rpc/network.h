@@ -116,6 +116,8 @@ class Network {
   // Runtime's callbacks. It may take the frame's payload, and returns the frame's decoded_request
   // or null. Must be called at most once, before any connection or Listener exists.
   virtual void set_request_decoder(uint16_t /*method*/, const RequestDecoder& /*decode*/) {}
+  // Stops counting the received payload that contains `address`, whose release may never come.
+  virtual void release_receive_budget(const char* /*address*/) {}
   // The TCP segments that have reached this machine out of order or twice: signs of
   // retransmissions.
   [[nodiscard]] virtual uint64_t count_irregular_segments() const { return 0; }

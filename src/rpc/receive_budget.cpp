@@ -33,15 +33,26 @@ bool ReceiveBudget::try_reserve(size_t size) {
 
 Buffer ReceiveBudget::create_buffer(size_t size) {
   Buffer buffer = Buffer::allocate(size);
-  auto release = [self = shared_from_this(), buffer](char* /*memory*/) mutable {
-    self->release_bytes(std::exchange(buffer, {}).size());
+  {
+    const MutexLock lock(mutex_);
+    buffer_sizes_.emplace(buffer.data(), size);
+  }
+  // Its address must leave `buffer_sizes_` before another buffer can have it.
+  auto release = [self = shared_from_this(), buffer](char* memory) mutable {
+    self->release_buffer(memory);
+    buffer = {};
   };
   return {std::shared_ptr<char>(buffer.data(), std::move(release)), size, buffer.get_capacity()};
 }
 
-void ReceiveBudget::release_bytes(size_t size) {
+void ReceiveBudget::release_buffer(const char* address) {
   std::vector<Request> granted;
   MutexLock lock(mutex_);
+  auto position = buffer_sizes_.upper_bound(address);
+  if (position == buffer_sizes_.begin()) return;
+  const auto [start, size] = *--position;
+  if (std::greater_equal()(address, start + size)) return;
+  buffer_sizes_.erase(position);
   used_bytes_ -= round_up(size, kBlockSize);
   while (!requests_.empty() && try_reserve(requests_.front().size)) {
     granted.push_back(std::move(requests_.front()));

@@ -3,9 +3,11 @@
 #include <fcntl.h>
 #include <sodium.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
+#include <atomic>
 
 #include "rpc/address.h"
 #include "rpc/send_queue.h"
@@ -20,6 +22,26 @@ using asio::ip::tcp;
 constexpr Duration kAcceptRetryDelay = 200ms;
 constexpr int kMaxAcceptBurst = 1024;
 constexpr int kListenBacklog = 65535;  // The kernel lowers it to net.core.somaxconn.
+// Connections leave this fraction of RLIMIT_NOFILE to files and to the server's own connections.
+// Those of clients leave twice as much, so that other servers can still connect.
+constexpr rlim_t kDescriptorsPerReservedDescriptor = 16;
+constexpr Duration kRefusalWarningInterval = 10s;
+
+// The kernel assigns the lowest free descriptor, so this limits the number of admitted sockets.
+bool admit_descriptor(tcp::socket& socket, rlim_t reserve_count) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlim_t max_count =
+      limit.rlim_cur - limit.rlim_cur / kDescriptorsPerReservedDescriptor * reserve_count;
+  if (std::cmp_less(socket.native_handle(), max_count)) return true;
+  static std::atomic<std::chrono::steady_clock::time_point> next_warning_time;
+  if (const auto now = std::chrono::steady_clock::now(); now >= next_warning_time.load()) {
+    next_warning_time = now + kRefusalWarningInterval;
+    spdlog::warn("refusing connections: {} of {} file descriptors are in use; raise RLIMIT_NOFILE",
+                 socket.native_handle(), limit.rlim_cur);
+  }
+  return false;
+}
 
 class TcpConnection final : public Connection {
  public:
@@ -59,6 +81,7 @@ std::error_code move_socket(tcp::socket& socket, asio::io_context& context) {
 void start_accepted_stream(const std::shared_ptr<const TcpEnvironment>& environment,
                            AuthenticatedSocket accepted,
                            const std::weak_ptr<Network::AcceptCallback>& weak_on_accept) {
+  if (accepted.peer.role == Role::kClient && !admit_descriptor(accepted.socket, 2)) return;
   if (accepted.peer.role == Role::kServer && environment->priority_context != nullptr) {
     if (const auto error = move_socket(accepted.socket, *environment->priority_context)) {
       return spdlog::warn("cannot accept the connection from {}: {}", accepted.peer.address,
@@ -128,6 +151,7 @@ class AcceptLoop : public std::enable_shared_from_this<AcceptLoop> {
   }
 
   void authenticate_socket(tcp::socket socket) {
+    if (!admit_descriptor(socket, 1)) return;
     const auto executor = socket.get_executor();
     const auto handshake = std::make_shared<TcpHandshake>(
         std::move(socket), environment_->tls_context.get(),
@@ -214,6 +238,10 @@ class TcpNetwork final : public Network {
 
   [[nodiscard]] uint64_t count_irregular_segments() const override {
     return read_irregular_segment_count();
+  }
+
+  void release_receive_budget(const char* address) override {
+    environment_->receive_budget->release_buffer(address);
   }
 
   void enable_arrival_times() override { environment_->has_accepted_arrival_times = true; }

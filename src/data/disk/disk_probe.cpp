@@ -31,7 +31,8 @@ Task<> DiskProbe::run_probes(const pb::DiskIdentity& identity) {
     start_time_ = runtime.get_time();
     Status status = co_await probe_disk(identity);
     start_time_.reset();
-    const bool has_failed = !status && !has_error(status, ErrorCode::kNoSpace);
+    const bool has_failed = !status && !has_error(status, ErrorCode::kNoSpace) &&
+                            !has_error(status, ErrorCode::kRetryLater);
     consecutive_error_count_ = has_failed ? consecutive_error_count_ + 1 : 0;
     if (consecutive_error_count_ == kMaxConsecutiveErrorCount ||
         has_error(status, ErrorCode::kNotFound)) {
@@ -55,7 +56,7 @@ Task<Status> DiskProbe::check_directory() {
   co_return make_error(ErrorCode::kNotFound, "the directory was removed, replaced or unmounted");
 }
 
-// It bypasses Storage::await_operation(): a read would hide a stall of the writes.
+// It bypasses Storage::await_operation(), since the probes measure their own duration.
 Task<Status> DiskProbe::check_device() {
   if (stored_identity_.cluster_id() == 0) co_return Status();
   const Result<bool> is_intact = co_await verify_identity(storage_);

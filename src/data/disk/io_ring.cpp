@@ -18,15 +18,14 @@ constexpr unsigned kMaxSubmissionCount = 8;
 }  // namespace
 
 Result<std::unique_ptr<IoRing>> IoRing::create(RealRuntime& runtime) {
+  const int descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  if (descriptor < 0) return make_system_error(errno, "cannot create an eventfd");
+  auto wakeups = std::make_shared<Wakeups>(descriptor);
   io_uring ring{};
   if (const int result = io_uring_queue_init(kQueueDepth, &ring, 0); result < 0) {
     return make_system_error(-result, "cannot create an io_uring");
   }
-  return std::unique_ptr<IoRing>(new IoRing(runtime, ring));
-}
-
-IoRing::Wakeups::Wakeups() : descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  LEASEFS_CHECK(descriptor >= 0);
+  return std::unique_ptr<IoRing>(new IoRing(runtime, ring, std::move(wakeups)));
 }
 
 IoRing::Wakeups::~Wakeups() {
@@ -38,7 +37,8 @@ void IoRing::Wakeups::wake_thread(Wait wait) {
   if (wait == Wait::kSignal) idle_signal.notify();
 }
 
-IoRing::IoRing(RealRuntime& runtime, const io_uring& ring) : runtime_(runtime), ring_(ring) {
+IoRing::IoRing(RealRuntime& runtime, const io_uring& ring, std::shared_ptr<Wakeups> wakeups)
+    : runtime_(runtime), ring_(ring), wakeups_(std::move(wakeups)) {
   thread_ = start_background_thread("leasefs-disk", [this] { run_ring(); });
 }
 

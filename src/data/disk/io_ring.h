@@ -42,7 +42,7 @@ class IoRing {
 
   // A deferred wakeup may outlive the ring.
   struct Wakeups {
-    Wakeups();
+    explicit Wakeups(int event_descriptor) : descriptor(event_descriptor) {}
     Wakeups(const Wakeups&) = delete;
     ~Wakeups();
 
@@ -52,7 +52,7 @@ class IoRing {
     ThreadSignal idle_signal;
   };
 
-  IoRing(RealRuntime& runtime, const io_uring& ring);
+  IoRing(RealRuntime& runtime, const io_uring& ring, std::shared_ptr<Wakeups> wakeups);
 
   void run_ring();
   void reap_completions();
@@ -61,7 +61,7 @@ class IoRing {
 
   RealRuntime& runtime_;
   io_uring ring_;
-  const std::shared_ptr<Wakeups> wakeups_ = std::make_shared<Wakeups>();
+  const std::shared_ptr<Wakeups> wakeups_;
 
   Mutex mutex_;
   std::deque<std::unique_ptr<Operation>> queue_ ABSL_GUARDED_BY(mutex_);

@@ -70,10 +70,24 @@ struct DiskWorkers {
   }
 };
 
+// A device may report a medium error as ENODATA, and a network file system a lost server as
+// ETIMEDOUT or ESTALE. Only the errors of a name, of a setting or of a limit keep their codes.
+tl::unexpected<Error> make_disk_error(int error_number, std::string_view operation) {
+  constexpr std::array kKeptErrorNumbers = {ENOSPC, EDQUOT, ENOENT, EEXIST,       ENOTDIR,   EISDIR,
+                                            EACCES, EPERM,  ELOOP,  ENAMETOOLONG, EOPNOTSUPP};
+  tl::unexpected<Error> error = make_system_error(error_number, operation);
+  if (error_number == EMFILE || error_number == ENFILE) {
+    error.value().code = ErrorCode::kRetryLater;
+  } else if (std::ranges::count(kKeptErrorNumbers, error_number) == 0) {
+    error.value().code = ErrorCode::kIo;
+  }
+  return error;
+}
+
 Status check_call(int result, std::string_view operation, const std::string& name) {
   if (result >= 0) return {};
   const int error_number = errno;
-  return make_system_error(error_number, fmt::format("cannot {} {}", operation, name));
+  return make_disk_error(error_number, fmt::format("cannot {} {}", operation, name));
 }
 
 // The descriptors of one open file, kept open by its running operations.
@@ -119,8 +133,10 @@ class FileOperation : public IoRing::Operation {
     return true;
   }
   bool fail_with(int error_number, std::string_view operation) {
-    return complete_with(
-        make_system_error(error_number, fmt::format("cannot {} {}", operation, file_->name)));
+    auto error = make_disk_error(error_number, fmt::format("cannot {} {}", operation, file_->name));
+    // An open file has no name or permission to blame.
+    if (error.value().code != ErrorCode::kNoSpace) error.value().code = ErrorCode::kIo;
+    return complete_with(std::move(error));
   }
 
  private:
@@ -383,8 +399,7 @@ class RealDisk final : public Disk {
     } else if (options_.use_direct_writes && !workers_->is_in_memory) {
       file->direct = openat(directory_->buffered, name.c_str(), O_WRONLY | O_CLOEXEC | O_DIRECT);
       // EINVAL: the file system has no direct I/O.
-      if (file->direct < 0 && errno != EINVAL)
-        return make_system_error(errno, "cannot open " + name);
+      if (file->direct < 0 && errno != EINVAL) return make_disk_error(errno, "cannot open " + name);
     }
     // Kernel read-ahead would cache preallocated blocks while direct writes are filling them.
     posix_fadvise(file->buffered, 0, 0, POSIX_FADV_RANDOM);
@@ -405,7 +420,7 @@ class RealDisk final : public Disk {
         entries.push_back({entry->path().filename(), static_cast<uint64_t>(file.st_size), status});
       }
     }
-    if (error) return make_system_error(error.value(), "cannot list " + directory_->name);
+    if (error) return make_disk_error(error.value(), "cannot list " + directory_->name);
     std::ranges::sort(entries, {}, &DiskEntry::name);
     return entries;
   }

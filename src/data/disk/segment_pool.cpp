@@ -84,8 +84,8 @@ Task<Status> SegmentPool::create_segment(SegmentPointer segment) {
       co_await free_file(spare.mapped().name);
     }
   }
-  CO_ASSIGN_OR_RETURN(OpenedFile opened, co_await storage_.await_operation(disk.open_file(
-                                             name, Disk::OpenMode::kCreateIfMissing)));
+  CO_ASSIGN_OR_RETURN(OpenedFile opened,
+                      co_await storage_.open_file(name, Disk::OpenMode::kCreateIfMissing));
   set_file_size(*segment, opened.size);
   retain_file(segment, std::move(opened.file));
   co_return Status();
@@ -93,22 +93,21 @@ Task<Status> SegmentPool::create_segment(SegmentPointer segment) {
 
 Task<Result<std::shared_ptr<DiskFile>>> SegmentPool::open_segment(SegmentPointer segment) {
   if (segment->file) co_return segment->file;
-  CO_ASSIGN_OR_RETURN(const OpenedFile opened,
-                      co_await storage_.await_operation(storage_.get_disk().open_file(
-                          segment->id.get_file_name(), Disk::OpenMode::kExisting)));
+  CO_ASSIGN_OR_RETURN(
+      const OpenedFile opened,
+      co_await storage_.open_file(segment->id.get_file_name(), Disk::OpenMode::kExisting));
   if (!segment->file) retain_file(segment, opened.file);
   co_return segment->file;
 }
 
 Task<Result<OpenedFile>> SegmentPool::open_uncached(SegmentId id) {
-  return storage_.await_operation(
-      storage_.get_disk().open_file(id.get_file_name(), Disk::OpenMode::kUncached));
+  return storage_.open_file(id.get_file_name(), Disk::OpenMode::kUncached);
 }
 
 Task<Status> SegmentPool::refresh_segments(ReplicaKey key) {
   for (const SegmentPointer& segment : list_segments(key)) {
-    const Result<OpenedFile> opened = co_await storage_.await_operation(
-        storage_.get_disk().open_file(segment->id.get_file_name(), Disk::OpenMode::kExisting));
+    const Result<OpenedFile> opened =
+        co_await storage_.open_file(segment->id.get_file_name(), Disk::OpenMode::kExisting);
     if (has_error(opened, ErrorCode::kNotFound)) {
       file_sizes_.erase(segment->id);
       continue;

@@ -21,6 +21,8 @@ constexpr uint64_t kInodesPerReservedInode = 32;
 constexpr uint64_t kMinReservedInodeCount = 8;
 constexpr uint64_t kMaxReservedInodeCount = 16'384;
 constexpr uint64_t kMinFreeBytesForRecords = 64 * kKiB;
+constexpr Duration kDescriptorRetryDelay = 20ms;
+constexpr Duration kDescriptorTimeout = 10s;
 
 }  // namespace
 
@@ -30,7 +32,24 @@ Storage::Storage(Runtime& runtime, Disk& disk, uint64_t capacity_bytes)
       capacity_limit_(capacity_bytes == 0 ? UINT64_MAX : capacity_bytes) {}
 
 Duration Storage::get_stall_duration() const {
-  return running_operation_count_ == 0 ? 0s : runtime_.get_time() - last_progress_time_;
+  const auto get_duration = [now = runtime_.get_time()](const Progress& progress) {
+    return progress.running_count == 0 ? 0s : now - progress.last_time;
+  };
+  return std::max(get_duration(operations_), get_duration(writes_));
+}
+
+Task<Result<OpenedFile>> Storage::open_file(std::string name, Disk::OpenMode mode) {
+  const Access access = mode == Disk::OpenMode::kCreateIfMissing ? Access::kWrite : Access::kRead;
+  Result<OpenedFile> opened = co_await await_operation(disk_.open_file(name, mode), access);
+  if (!has_error(opened, ErrorCode::kRetryLater)) co_return opened;
+  ++descriptor_waiter_count_;
+  const absl::Cleanup on_exit = [this] { --descriptor_waiter_count_; };
+  const LocalTime deadline = runtime_.get_time() + kDescriptorTimeout;
+  while (has_error(opened, ErrorCode::kRetryLater) && runtime_.get_time() < deadline) {
+    co_await sleep_for(runtime_, kDescriptorRetryDelay);
+    opened = co_await await_operation(disk_.open_file(name, mode), access);
+  }
+  co_return opened;
 }
 
 Future<Status> Storage::sync_directory() {

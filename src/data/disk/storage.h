@@ -23,17 +23,29 @@ class Storage {
   // serve.
   [[nodiscard]] Semaphore& get_read_buffer_budget() { return read_buffer_budget_; }
 
-  // Awaits a disk operation and counts it for get_stall_duration().
+  // Reads from the page cache complete while the writes hang, so writes have their own progress.
+  enum class Access : uint8_t { kRead, kWrite };
+  // Awaits a disk operation and counts it for get_stall_duration(). By default, one without a
+  // result is a write.
   template <typename T>
-  Task<T> await_operation(Future<T> operation) {
-    if (running_operation_count_++ == 0) last_progress_time_ = runtime_.get_time();
-    const absl::Cleanup finish = [this] { --running_operation_count_; };
+  Task<T> await_operation(Future<T> operation, Access access = std::is_same_v<T, Status>
+                                                                   ? Access::kWrite
+                                                                   : Access::kRead) {
+    const RunningOperation any_operation(runtime_, operations_);
+    std::optional<RunningOperation> write;
+    if (access == Access::kWrite) write.emplace(runtime_, writes_);
     T result = co_await operation;
-    last_progress_time_ = runtime_.get_time();
+    operations_.last_time = runtime_.get_time();
+    if (write) writes_.last_time = operations_.last_time;
     if (has_error(result, ErrorCode::kIo)) ++error_count_;
     co_return result;
   }
-  // How long operations have been running with none completing.
+  // Like await_operation(). While the process has no free descriptor, it repeats the call for a
+  // limited time, in which the logs of all disks are unloaded.
+  Task<Result<OpenedFile>> open_file(std::string name, Disk::OpenMode mode);
+  // True while such a call waits.
+  [[nodiscard]] bool is_short_of_descriptors() const { return descriptor_waiter_count_ > 0; }
+  // How long operations have been running with none completing, or writes with no write completing.
   [[nodiscard]] Duration get_stall_duration() const;
   // The operations that have failed with kIo.
   [[nodiscard]] uint64_t get_error_count() const { return error_count_; }
@@ -105,6 +117,20 @@ class Storage {
   [[nodiscard]] bool is_full() const { return get_free_bytes() < refused_bytes_; }
 
  private:
+  struct Progress {
+    size_t running_count = 0;
+    LocalTime last_time;
+  };
+  struct RunningOperation {
+    RunningOperation(Runtime& runtime, Progress& counted) : progress(counted) {
+      if (progress.running_count++ == 0) progress.last_time = runtime.get_time();
+    }
+    RunningOperation(const RunningOperation&) = delete;
+    ~RunningOperation() { --progress.running_count; }
+
+    Progress& progress;
+  };
+
   Task<> run_directory_syncs();
   // Leaves out the reserve divided by `reserve_divisor`.
   [[nodiscard]] uint64_t get_unreserved_bytes(uint64_t reserve_divisor) const;
@@ -123,9 +149,10 @@ class Storage {
   uint64_t granted_bytes_ = 0;
   bool is_copy_blocked_ = false;
   bool is_out_of_blocks_ = false;
-  size_t running_operation_count_ = 0;
+  Progress operations_;
+  Progress writes_;
+  size_t descriptor_waiter_count_ = 0;
   uint64_t error_count_ = 0;
-  LocalTime last_progress_time_;
   std::vector<Promise<Status>> directory_sync_requests_;
   TaskScope directory_sync_scope_;
   Semaphore read_buffer_budget_{runtime_, 64 * kMiB};

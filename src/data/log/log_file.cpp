@@ -42,9 +42,9 @@ uint64_t LogFile::sum_segment_sizes() const {
 }
 
 Task<Result<OpenedLog>> open_log(Storage& storage, ReplicaKey key) {
-  CO_ASSIGN_OR_RETURN(const OpenedFile first,
-                      co_await storage.await_operation(storage.get_disk().open_file(
-                          key.get_log_name(), Disk::OpenMode::kCreateIfMissing)));
+  CO_ASSIGN_OR_RETURN(
+      const OpenedFile first,
+      co_await storage.open_file(key.get_log_name(), Disk::OpenMode::kCreateIfMissing));
   OpenedLog opened{.log = LogFile::make_empty(storage.get_runtime(), key)};
   CO_ASSIGN_OR_RETURN(const auto header,
                       co_await read_log_header(storage, *first.file, key, opened.is_header_intact));

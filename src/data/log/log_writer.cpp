@@ -104,8 +104,7 @@ Task<> LogWriter::dispatch_groups() {
 
 Task<Status> LogWriter::create_first_segment() {
   CO_ASSIGN_OR_RETURN(OpenedFile opened,
-                      co_await storage_.await_operation(storage_.get_disk().open_file(
-                          get_name(), Disk::OpenMode::kCreateIfMissing)));
+                      co_await storage_.open_file(get_name(), Disk::OpenMode::kCreateIfMissing));
   log_.get_first()->file = std::move(opened.file);
   if (opened.size == 0) co_return Status();
   // The remains of a log whose removal failed.
@@ -343,8 +342,7 @@ Task<Status> LogWriter::restore_header(SealedState state) {
   CO_RETURN_IF_ERROR(status_);
   // The open file of a removed first segment stays in use, since its bytes are still readable.
   CO_ASSIGN_OR_RETURN(const OpenedFile opened,
-                      co_await storage_.await_operation(storage_.get_disk().open_file(
-                          get_name(), Disk::OpenMode::kCreateIfMissing)));
+                      co_await storage_.open_file(get_name(), Disk::OpenMode::kCreateIfMissing));
   CO_RETURN_IF_ERROR(
       co_await storage_.await_operation(opened.file->write(0, {encode_log_header(header)})));
   log_.header = header;

@@ -86,7 +86,8 @@ Task<> Prefetcher::load_region(uint64_t region, Promise<Status> started,
     const uint64_t length = std::min(end, segment->get_end()) - position;
     const auto file = co_await storage_.get_segment_pool().open_segment(segment);
     if (!file) continue;
-    status = co_await storage_.await_operation((*file)->prefetch(offset, length));
+    status = co_await storage_.await_operation((*file)->prefetch(offset, length),
+                                               Storage::Access::kRead);
     last_bytes.emplace_back(*file, offset + length - 1);
   }
   started.set_value(status);

@@ -97,7 +97,11 @@ Task<Status> Maintenance::maintain_store(Replica& replica, bool is_idle) {
 
 Task<> Maintenance::run_unloading() {
   while (true) {
-    const bool is_short = context_.has_many_open_logs() || is_short_of_index_memory();
+    if (server_.storage.is_short_of_descriptors()) {
+      server_.shared.descriptor_shortage_end_time = server_.runtime.get_time() + 2 * kPollInterval;
+    }
+    const bool is_short =
+        context_.has_many_open_logs() || is_short_of_index_memory() || is_short_of_descriptors();
     co_await context_.unload_needed.wait(is_short ? kShortageUnloadInterval : kPollInterval);
     co_await unload_replicas(select_replicas_to_unload());
   }
@@ -105,6 +109,10 @@ Task<> Maintenance::run_unloading() {
 
 bool Maintenance::is_short_of_index_memory() const {
   return server_.runtime.get_time() < server_.shared.index_shortage_end_time;
+}
+
+bool Maintenance::is_short_of_descriptors() const {
+  return server_.runtime.get_time() < server_.shared.descriptor_shortage_end_time;
 }
 
 std::vector<ReplicaPointer> Maintenance::select_replicas_to_unload() {
@@ -118,8 +126,9 @@ std::vector<ReplicaPointer> Maintenance::select_replicas_to_unload() {
   memory_bytes = server_.shared.loaded_index_bytes;
   const uint64_t target_bytes = std::min(kMemoryTargetBytes, server_.options.index_memory_bytes);
   std::ranges::sort(replicas, {}, &Replica::get_last_use_time);
-  const size_t max_count =
+  size_t max_count =
       context_.has_many_open_logs() ? context_.open_logs.get_capacity() / 2 : replicas.size();
+  if (is_short_of_descriptors()) max_count = 0;
   context_.evicting.clear();
   std::vector<ReplicaPointer> selected;
   for (const ReplicaPointer& replica : replicas) {

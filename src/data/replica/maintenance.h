@@ -20,6 +20,7 @@ class Maintenance {
 
   Task<> run_unloading();
   [[nodiscard]] bool is_short_of_index_memory() const;
+  [[nodiscard]] bool is_short_of_descriptors() const;
   // Returns the loaded replicas that exceed a limit or were long unused, least recently used first.
   std::vector<ReplicaPointer> select_replicas_to_unload();
   Task<> unload_replicas(std::vector<ReplicaPointer> replicas);

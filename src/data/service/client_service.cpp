@@ -162,8 +162,11 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
                          request.stripe(), store->get_version(), request.min_version());
   }
   CO_ASSIGN_OR_RETURN(
-      ReadBudget::Permit permit,
+      std::optional<ReadBudget::Permit> permit,
       co_await read_budget_.acquire_permit(call.channel, byte_count, request.share().id()));
+  // The budget is shared with the other disks.
+  CO_RETURN_IF_ERROR(target.disk->check_responsive());
+  const DiskStore::StallObserver stall_observer(*target.disk, [&permit] { permit.reset(); });
   ReplicaStore::View view = co_await store->get_view();
   CO_RETURN_IF_ERROR(check_record_fences(ticket, *store));
   pb::Read::Reply reply;
@@ -211,7 +214,7 @@ ClientService::Outcome<pb::Read> ClientService::handle_read(rpc::Call<pb::Read> 
     CO_RETURN_IF_ERROR(co_await reply_scheduler_.reserve_bytes(reservation, call.channel));
     reply.set_transfer_id(reservation.reservation_id());
   }
-  read_budget_.attach_permit(std::move(permit), data.buffers);
+  if (permit) read_budget_.attach_permit(std::move(*permit), data.buffers);
   co_return rpc::Response<pb::Read>(std::move(reply), std::move(data.buffers));
 }
 

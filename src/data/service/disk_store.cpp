@@ -70,6 +70,7 @@ void DiskStore::set_stalled(bool is_stalled) {
     refused_keys_.clear();
     return;
   }
+  for (Callback& on_stall : stall_callbacks_) on_stall();
   while (!running_writes_.empty()) {
     RunningWrite& write = *running_writes_.front();
     record_refused_write(write.key_);

@@ -40,6 +40,22 @@ class DiskStore {
     std::list<RunningWrite*>::iterator position_;
   };
 
+  // Invokes a callback at each stall of the disk during its lifetime. The callback must not
+  // destroy an observer.
+  class [[nodiscard]] StallObserver {
+   public:
+    StallObserver(DiskStore& disk, Callback on_stall)
+        : disk_(disk),
+          position_(
+              disk.stall_callbacks_.insert(disk.stall_callbacks_.end(), std::move(on_stall))) {}
+    StallObserver(const StallObserver&) = delete;
+    ~StallObserver() { disk_.stall_callbacks_.erase(position_); }
+
+   private:
+    DiskStore& disk_;
+    std::list<Callback>::iterator position_;
+  };
+
   DiskStore(SharedContext& shared, std::string path, std::shared_ptr<Disk> disk);
 
   // Reads the identity and registers the stored replicas.
@@ -81,6 +97,7 @@ class DiskStore {
   uint64_t generation_ = 0;
   bool is_stalled_ = false;
   std::list<RunningWrite*> running_writes_;
+  std::list<Callback> stall_callbacks_;
   absl::btree_set<ReplicaKey> refused_keys_;  // With writes that the present stall has failed.
   pb::ScrubProgress scrub_progress_;
   DiskProbe probe_{context_.storage};

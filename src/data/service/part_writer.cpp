@@ -22,10 +22,11 @@ Task<> PartWriter::store_parts(DiskRouter& router, rpc::Channel& channel) {
     part.writer = this;
     part.decoded = &decoded;
     part.byte_count = decoded.batch->entry.payload_size();
+    part.payload_address = decoded.batch->entry.get_payload().data();
     part.target = std::move(*target);
     part.counts.emplace(*part.target.disk, decoded.key, *write_->tickets[decoded.ticket_index],
                         channel, part.byte_count,
-                        [this, &part](Status status) { set_outcome(part, std::move(status)); });
+                        [this, &part](Status status) { abandon_part(part, std::move(status)); });
     ++undecided_count_;
     ++running_count_;
     start_part(part);
@@ -104,6 +105,11 @@ void PartWriter::finish_append(RunningPart& part, Status status) {
   // Other parts may wait for an open log. A removed store must outlive its callback.
   if (part.store.use_count() > 1) part.store = nullptr;
   if (--running_count_ == 0) changed_.notify_all();
+}
+
+void PartWriter::abandon_part(RunningPart& part, Status status) {
+  server_.network.release_receive_budget(part.payload_address);
+  set_outcome(part, std::move(status));
 }
 
 void PartWriter::set_outcome(RunningPart& part, Status status) {

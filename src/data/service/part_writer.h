@@ -24,6 +24,7 @@ class PartWriter : public std::enable_shared_from_this<PartWriter> {
     PartWriter* writer = nullptr;
     DecodedWrite::Part* decoded = nullptr;
     uint64_t byte_count = 0;
+    const char* payload_address = nullptr;  // The log owns that memory.
     RoutedReplica target;
     StorePointer store;
     std::optional<DiskStore::RunningWrite> counts;  // Unset once the append has ended.
@@ -35,6 +36,8 @@ class PartWriter : public std::enable_shared_from_this<PartWriter> {
   static Task<Status> prepare_part(RunningPart& part);
   void append_part(RunningPart& part);
   void finish_append(RunningPart& part, Status status);
+  // Called if the part's disk stalls.
+  void abandon_part(RunningPart& part, Status status);
   void set_outcome(RunningPart& part, Status status);
   void record_metrics(Duration latency);
 

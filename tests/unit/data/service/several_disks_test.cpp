@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "data/disk/replica_key.h"
+#include "data/service/read_budget.h"
 #include "unit/data/server_fixture.h"
 
 namespace leasefs::data {
@@ -79,6 +80,28 @@ TEST_F(SeveralDisksTest, SpreadsReplicasInProportionToFreeSpace) {
   }
   EXPECT_EQ(get_state(0).heartbeat.capacity_bytes(), 600 * kGiB);
   EXPECT_EQ(get_state(0).heartbeat.space().min_disk_free_bytes(), get_disk_status(0).free_bytes());
+}
+
+TEST_F(SeveralDisksTest, ReadsOfAHungDiskDelayNoReadOfAnother) {
+  const size_t hung_index = find_disks_with_log().at(0);
+  FileId other_id = kFileId;
+  do {
+    get_value(write_to_file(++other_id));
+  } while (disks_.get_disk(hung_index).has_file(ReplicaKey{other_id, 0}.get_log_name()));
+  disks_.get_disk(hung_index).set_hanging(true);
+  pb::Read::Request request;
+  request.set_ticket(sign_ticket(make_ticket(), kTicketKey));
+  request.add_offsets(0);
+  request.add_lengths(kMaxTransferSize);
+  for (uint64_t size = 0; size < 2 * ReadBudget::kChannelBytes; size += kMaxTransferSize) {
+    std::ignore = start_call<pb::Read>(0, request);
+  }
+  ASSERT_TRUE(wait_for_state(hung_index, pb::DISK_STALLED));
+  pb::Ticket ticket = make_ticket();
+  ticket.set_file_id(other_id);
+  request.set_ticket(sign_ticket(ticket, kTicketKey));
+  EXPECT_EQ(get_error_code(simulator_.run_task(start_call<pb::Read>(0, request), 1s)),
+            std::nullopt);
 }
 
 TEST_F(SeveralDisksTest, CopiesReplicaOfFailedDiskToAnother) {
