@@ -3,6 +3,7 @@
 
 #include "api/caller_buffers.h"
 #include "api/handles.h"
+#include "protocol/lock_range.h"
 
 using namespace leasefs;
 using namespace leasefs::api;
@@ -125,18 +126,17 @@ Status prepare_destinations(leasefs_file* file, std::span<client::ReadPiece> pie
   return {};
 }
 
-Result<ByteRange> make_range(uint64_t offset, uint64_t length) {
-  if (offset >= kMaxFileSize) {
-    return make_error(ErrorCode::kInvalidArgument, "offset {} is not below {}", offset,
-                      kMaxFileSize);
+Result<ByteRange> make_range(uint64_t offset, uint64_t length, uint64_t max_end = kMaxFileSize) {
+  if (offset >= max_end) {
+    return make_error(ErrorCode::kInvalidArgument, "offset {} is not below {}", offset, max_end);
   }
-  const bool is_unbounded = length == 0 || length > kMaxFileSize - offset;
-  return ByteRange{offset, is_unbounded ? kMaxFileSize : offset + length};
+  const bool is_unbounded = length == 0 || length > max_end - offset;
+  return ByteRange{offset, is_unbounded ? max_end : offset + length};
 }
 
 Task<Status> set_lock(leasefs_file* file, uint64_t offset, uint64_t length, pb::LockType type,
                       bool wait) {
-  CO_ASSIGN_OR_RETURN(const ByteRange range, make_range(offset, length));
+  CO_ASSIGN_OR_RETURN(const ByteRange range, make_range(offset, length, kWholeLockRange.end));
   pb::FileLock lock;
   lock.set_type(type);
   *lock.mutable_range() = encode_range(range);

@@ -94,7 +94,7 @@ void SegmentSet::clamp_iomode(ByteRange range, pb::Iomode lowest, pb::Iomode hig
   const auto append_clamped = [&](ByteRange part, pb::Iomode iomode) {
     append_segment(part.intersect({0, range.offset}), iomode);
     append_segment(part.intersect(range), std::min(std::max(iomode, lowest), highest));
-    append_segment(part.intersect({range.end, kMaxFileSize}), iomode);
+    append_segment(part.intersect({range.end, UINT64_MAX}), iomode);
   };
   uint64_t gap_offset = 0;
   for (const Segment& segment : segments_) {
@@ -102,7 +102,7 @@ void SegmentSet::clamp_iomode(ByteRange range, pb::Iomode lowest, pb::Iomode hig
     append_clamped(segment.range, segment.iomode);
     gap_offset = segment.range.end;
   }
-  append_clamped({gap_offset, kMaxFileSize}, pb::IOMODE_NONE);
+  append_clamped({gap_offset, UINT64_MAX}, pb::IOMODE_NONE);
   segments_ = std::move(result);
 }
 

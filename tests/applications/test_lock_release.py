@@ -50,6 +50,18 @@ def test_release_of_a_closed_descriptor_keeps_the_next_lock(cluster, kind):
             execute_successfully(writer, "pass")
 
 
+def test_locks_beyond_the_largest_file_are_distinct_and_end_with_a_close(cluster):
+    path, other_path = cluster.mount().path / "file", cluster.mount().path / "file"
+    held_offset, free_offset = (1 << 63) - 1, (1 << 62) + 5
+    lock_call = "fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, {})"
+    with start_interpreter(path) as holder, start_interpreter(other_path) as competitor:
+        execute_successfully(holder, lock_call.format(held_offset))
+        assert execute_line(competitor, lock_call.format(free_offset)) == "ok"
+        assert execute_line(competitor, lock_call.format(held_offset)) != "ok"
+        execute_successfully(holder, "os.close(descriptor)")
+        assert execute_line(competitor, lock_call.format(held_offset)) == "ok"
+
+
 def test_record_locks_through_two_descriptors_both_hold(cluster):
     path, other_path = cluster.mount().path / "file", cluster.mount().path / "file"
     with start_interpreter(path) as holder:

@@ -1,18 +1,13 @@
 #include "client/session/held_locks.h"
 
+#include "protocol/lock_range.h"
+
 namespace leasefs::client {
-namespace {
-
-ByteRange get_locked_range(const pb::FileLock& lock) {
-  return lock.is_flock() ? kWholeFile : decode_range(lock.range());
-}
-
-}  // namespace
 
 void HeldLocks::apply_lock(FileId file_id, const pb::FileLock& lock) {
   if (lock.is_closing()) return;
   const Key key{file_id, lock.owner(), lock.is_flock()};
-  const ByteRange range = get_locked_range(lock);
+  const ByteRange range = decode_lock_range(lock);
   SegmentSet& ranges = locked_ranges_[key];
   if (lock.type() == pb::LOCK_TYPE_UNLOCKED) {
     ranges.lower_iomode(range, pb::IOMODE_NONE);
@@ -48,7 +43,7 @@ void HeldLocks::release_lost_locks(FileId file_id, const pb::FileLock& unlock) {
   const auto position = lost_locks_.find({file_id, unlock.owner(), unlock.is_flock()});
   if (unlock.is_closing() || position == lost_locks_.end()) return;
   SegmentSet& ranges = position->second.ranges;
-  ranges.lower_iomode(get_locked_range(unlock), pb::IOMODE_NONE);
+  ranges.lower_iomode(decode_lock_range(unlock), pb::IOMODE_NONE);
   if (ranges.get_segments().empty()) lost_locks_.erase(position);
 }
 

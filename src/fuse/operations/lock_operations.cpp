@@ -10,11 +10,12 @@
 #include "fuse/operations/operations.h"
 #include "fuse/process/process_state.h"
 #include "fuse/size/size_update.h"
+#include "protocol/lock_range.h"
 
 namespace leasefs::fuse {
 namespace {
 
-pb::FileLock make_lock(pb::LockType type, uint64_t owner, ByteRange range = kWholeFile) {
+pb::FileLock make_lock(pb::LockType type, uint64_t owner, ByteRange range = kWholeLockRange) {
   pb::FileLock lock;
   lock.set_type(type);
   lock.set_owner(owner);
@@ -33,21 +34,21 @@ pb::FileLock encode_record_lock(const struct flock& record, const fuse_file_info
                             : record.l_type == F_WRLCK ? pb::LOCK_TYPE_EXCLUSIVE
                                                        : pb::LOCK_TYPE_UNLOCKED;
   const uint64_t start = record.l_start;
-  const uint64_t end = record.l_len == 0 ? kMaxFileSize : start + record.l_len;
-  pb::FileLock lock = make_lock(type, info->lock_owner,
-                                {std::min(start, kMaxFileSize - 1), std::min(end, kMaxFileSize)});
+  const uint64_t end = record.l_len == 0 ? kWholeLockRange.end : start + record.l_len;
+  pb::FileLock lock = make_lock(type, info->lock_owner, {start, end});
   lock.set_process_id(record.l_pid);
   return lock;
 }
 
 struct flock decode_record_lock(const std::optional<pb::FileLock>& lock) {
   if (!lock) return {.l_type = F_UNLCK};
-  const ByteRange range = decode_range(lock->range());
-  return {.l_type = static_cast<short>(lock->type() == pb::LOCK_TYPE_SHARED ? F_RDLCK : F_WRLCK),
-          .l_whence = SEEK_SET,
-          .l_start = static_cast<off_t>(range.offset),
-          .l_len = static_cast<off_t>(range.end == kMaxFileSize ? 0 : range.end - range.offset),
-          .l_pid = static_cast<pid_t>(lock->process_id())};
+  const ByteRange range = decode_lock_range(*lock);
+  return {
+      .l_type = static_cast<short>(lock->type() == pb::LOCK_TYPE_SHARED ? F_RDLCK : F_WRLCK),
+      .l_whence = SEEK_SET,
+      .l_start = static_cast<off_t>(range.offset),
+      .l_len = static_cast<off_t>(range.end == kWholeLockRange.end ? 0 : range.end - range.offset),
+      .l_pid = static_cast<pid_t>(lock->process_id())};
 }
 
 // Announces a wait, because the holder of the mutex may be waiting for the metadata server.

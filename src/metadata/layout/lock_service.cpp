@@ -1,6 +1,7 @@
 #include "metadata/layout/lock_service.h"
 
 #include "metadata/namespace/metadata_space.h"
+#include "protocol/lock_range.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -98,7 +99,7 @@ Status LockService::check_request(const Caller& caller, FileId file_id, const Lo
   const bool is_unlock = lock.type == pb::LOCK_TYPE_UNLOCKED;
   // Unlocking the middle of a range adds one too; unlocking the whole file never does.
   if (client.lock_count >= (is_unlock ? 2 : 1) * kMaxLockCount &&
-      !(is_unlock && lock.range == kWholeFile)) {
+      !(is_unlock && lock.range == kWholeLockRange)) {
     return make_error(ErrorCode::kTooManyLocks, "client {} holds {} locks; the limit is {}",
                       caller.client_id, client.lock_count, kMaxLockCount);
   }

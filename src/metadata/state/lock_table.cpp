@@ -2,6 +2,8 @@
 
 #include <vector>
 
+#include "protocol/lock_range.h"
+
 namespace leasefs::metadata {
 
 Lock decode_lock(ClientId client_id, const pb::FileLock& message) {
@@ -9,7 +11,7 @@ Lock decode_lock(ClientId client_id, const pb::FileLock& message) {
           .owner = message.owner(),
           .is_flock = message.is_flock(),
           .type = message.type(),
-          .range = message.is_flock() ? kWholeFile : decode_range(message.range()),
+          .range = decode_lock_range(message),
           .process_id = message.process_id(),
           .is_closing = message.is_closing()};
 }

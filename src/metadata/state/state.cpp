@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/state/record_applier.h"
+#include "protocol/lock_range.h"
 
 namespace leasefs::metadata {
 
@@ -325,7 +326,7 @@ Status RecordApplier::end_lease(const stored::EndLease& change) {
     state_.locks[file_id].remove_client_locks(change.client_id());
     update_lock_count(change.client_id(), file_id, 0);
     if (state_.locks[file_id].get_locks().empty()) state_.locks.erase(file_id);
-    effects_.released_locks.push_back({file_id, kWholeFile});
+    effects_.released_locks.push_back({file_id, kWholeLockRange});
   }
   return {};
 }

@@ -1,6 +1,7 @@
 // The mutations of inodes and directory entries.
 #include "metadata/state/record_applier.h"
 #include "protocol/acl.h"
+#include "protocol/lock_range.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -200,7 +201,7 @@ Status RecordApplier::delete_inode_if_unused(FileId file_id) {
     for (const Lock& lock : table.mapped().get_locks()) {
       update_lock_count(lock.client_id, file_id, 0);
     }
-    effects_.released_locks.push_back({file_id, kWholeFile});
+    effects_.released_locks.push_back({file_id, kWholeLockRange});
   }
   state_.inodes.erase(file_id);
   return {};
