@@ -12,6 +12,19 @@ constexpr uint64_t kMaxPendingJournalBytes = 32 * kMiB;
 constexpr SizeLimit kRunningRequestCount{"running_requests", 131'072, 16};
 // So many requests that wait for a lock do not count, since its holder may need further requests.
 constexpr size_t kMaxUncountedLockWaiterCount = 1 << 20;
+constexpr SizeLimit kMaxRequestIdLag{"request_id_lag", Sessions::kMaxOutcomeCount / 4};
+
+// True if the request of `caller` keeps the outcomes of many later ones from being forgotten.
+bool is_request_id_lagging(const Term& term, const Sessions& sessions, const Caller& caller) {
+  if (caller.request_id == 0 || caller.outcome || !sessions.check_caller(caller)) return false;
+  const auto has_later_id = [&](const auto& requests) {
+    return !requests.empty() &&
+           requests.rbegin()->first >=
+               caller.request_id + term.runtime.get_size_limit(kMaxRequestIdLag);
+  };
+  return has_later_id(term.state.clients.at(caller.client_id).outcomes) ||
+         has_later_id(sessions.get_session(caller.client_id).attempts);
+}
 
 template <typename M>
 constexpr bool kMayInvalidateQuotaGrants =
@@ -186,6 +199,11 @@ Task<Result<rpc::Response<M>>> ActiveService::serve_call(rpc::Call<M> call, Poli
     if (reply && (call.request.client_id() != 0 || !term_.state.settings.qos_rules().empty())) {
       qos_.announce_rules({caller->channel});
     }
+  }
+  // This error is final for the request id, so the client repeats the request with a new one.
+  if (is_admitted && has_error(reply, ErrorCode::kRetryLater) &&
+      is_request_id_lagging(term_, sessions_, *caller)) {
+    reply.error().code = ErrorCode::kNotReady;
   }
   if (is_admitted) sessions_.finish_request(*caller, reply ? nullptr : &reply.error());
   if constexpr (requires { reply->mutable_attributes(); }) {

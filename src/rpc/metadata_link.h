@@ -45,10 +45,12 @@ class MetadataLink {
   // channel. After `timeout`, fails with kTimeout and the last cause in the message. Checks
   // `precondition` before each transmission. A request with a send_time gets a lower bound of the
   // cluster time of its first transmission, and a new one only after kRetryLater. By that the
-  // server recognizes a copy that is outdated or that it has executed.
+  // server recognizes a copy that is outdated or that it has executed. With `renew_request_id`,
+  // kNotReady counts as kRetryLater once that has changed the request.
   template <typename M>
-  Task<Result<typename M::Reply>> call(typename M::Request request, Duration timeout,
-                                       Precondition* precondition = nullptr) {
+  Task<Result<typename M::Reply>> call(
+      typename M::Request request, Duration timeout, Precondition* precondition = nullptr,
+      std::function<void(typename M::Request&)> renew_request_id = {}) {
     Attempts attempts = start_attempts(timeout);
     attempts.method_name = M::descriptor()->name();
     const auto position = pending_calls_.insert(pending_calls_.end(), &attempts);
@@ -61,6 +63,10 @@ class MetadataLink {
       }
       auto response = co_await channel->call<M>(request, get_remaining_time(attempts));
       if (response) co_return std::move(response->reply);
+      if (renew_request_id && has_error(response, ErrorCode::kNotReady)) {
+        renew_request_id(request);
+        response.error().code = ErrorCode::kRetryLater;
+      }
       CO_RETURN_IF_ERROR(co_await prepare_retry(attempts, channel, std::move(response.error())));
     }
   }

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from applications.interpreter import (
-    execute_successfully, read_result, send_line, start_interpreter)
+    execute_line, execute_successfully, read_result, send_line, start_interpreter)
 from cluster.workloads import MIB
 from support.cluster import Cluster
 from support.processes import wait_until
@@ -66,3 +66,27 @@ def test_mount_that_reaches_three_of_eight_servers_keeps_its_writes_to_a_shared_
         assert read_result(writer) == "ok"
     is_intact = other_client.read_file("/file")[:size] == b"w" * size
     assert is_intact
+
+
+def test_waiting_closes_do_not_delay_the_unlock_of_another_file(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(metadata_servers=1, data_servers=3)
+    directory, other_directory = cluster.mount().path, cluster.mount().path
+    (directory / "job").mkdir()
+    cluster.run_command("striping", "set", "/job", "--mirrors", "3")
+    lock_call = "fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)"
+    with start_interpreter(directory / "lock") as holder, \
+            start_interpreter(other_directory / "lock") as competitor, \
+            start_interpreter(directory / "job/first") as job:
+        execute_successfully(job, f"descriptors = [os.open(f'{directory}/job/{{index}}', "
+                             "os.O_WRONLY | os.O_CREAT) for index in range(300)]",
+                             "[(os.write(each, b'x'), os.fsync(each)) for each in descriptors]")
+        cluster.kill_nodes("ds0")
+        execute_successfully(job, "[os.write(each, b'y') for each in descriptors]")
+        job.kill()
+        job.wait()
+        try:
+            execute_successfully(holder, lock_call, "os.close(descriptor)")
+            wait_until(lambda: execute_line(competitor, lock_call) == "ok", "the lock is free", 30)
+        finally:
+            cluster.start_node("ds0")

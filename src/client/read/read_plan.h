@@ -3,6 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
+
 #include "common/buffer.h"
 #include "protocol/data.pb.h"
 #include "protocol/placement.h"
@@ -18,6 +20,8 @@ struct StripeRead {
   std::vector<std::span<char>> destinations;
   Buffer payload;  // Receives the verified bytes if there are no destinations.
   uint64_t first_lost_offset = kMaxFileSize;  // See lost_bytes.h.
+  // If set, it is called when the READ waits for the return of a server, or for a layout.
+  std::function<void()> on_wait;
 };
 
 // Collects few requests of at most get_max_request_size() each.

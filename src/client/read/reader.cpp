@@ -117,8 +117,21 @@ Task<Status> read_stripe(Layout& layout, StripeRead& read) {
   }
 }
 
-Task<Status> run_read(Layout& layout, StripeRead& read, Semaphore::Permit /*byte_permit*/,
-                      Semaphore::Permit /*call_permit*/) {
+// All files share the permits, so a READ that waits returns them. It counts in `waiting_count`
+// from then on.
+Task<Status> run_read(Layout& layout, StripeRead& read, Semaphore::Permit byte_permit,
+                      Semaphore::Permit call_permit, size_t& waiting_count) {
+  bool has_waited = false;
+  read.on_wait = [&] {
+    if (std::exchange(has_waited, true)) return;
+    ++waiting_count;
+    byte_permit = {};
+    call_permit = {};
+  };
+  const absl::Cleanup on_exit = [&] {
+    read.on_wait = nullptr;
+    if (has_waited) --waiting_count;
+  };
   const Status status = co_await read_stripe(layout, read);
   if (status) co_return status;
   co_return make_error(status.error().code, "cannot read bytes {} to {} of file {}: {}",
@@ -129,12 +142,16 @@ Task<Status> run_read(Layout& layout, StripeRead& read, Semaphore::Permit /*byte
 }  // namespace
 
 Task<Status> execute_plan(Layout& layout, Semaphore& window, ReadPlan& plan) {
+  size_t waiting_count = 0;
   TaskGroup group(layout.get_runtime());
-  for (StripeRead& read : plan.get_reads()) {
-    auto byte_permit = co_await window.acquire(read.byte_count);
+  for (auto read = plan.get_reads().begin(); read != plan.get_reads().end();) {
+    while (waiting_count > 0) co_await group.wait_for_task(kNoTimeout);
+    auto byte_permit = co_await window.acquire(read->byte_count);
     auto call_permit = co_await layout.get_pool().get_read_permits().acquire();
     if (group.has_failed()) break;
-    group.spawn_task(run_read(layout, read, std::move(byte_permit), std::move(call_permit)));
+    if (waiting_count > 0) continue;
+    group.spawn_task(
+        run_read(layout, *read++, std::move(byte_permit), std::move(call_permit), waiting_count));
   }
   co_return co_await group.finish();
 }

@@ -35,6 +35,7 @@ struct HedgedRead {
   Condition changed;
   std::optional<Result<ReplicaReply>> outcome;
   size_t failure_count = 0;
+  std::set<ServerId> failed_server_ids;
   TaskScope attempts;
 };
 
@@ -76,8 +77,9 @@ Task<Result<ReplicaReply>> ask_replica(HedgedRead& hedged_read, ReplicaPlacement
   Layout& layout = hedged_read.layout;
   pb::Read::Request request = hedged_read.read.request;
   request.set_may_prefetch(is_first_replica(layout, request.stripe(), replica.server_id));
-  const auto count_failure = [&hedged_read] {
+  const auto count_failure = [&hedged_read, server_id = replica.server_id] {
     ++hedged_read.failure_count;
+    hedged_read.failed_server_ids.insert(server_id);
     hedged_read.changed.notify_all();
   };
   CO_ASSIGN_OR_RETURN(auto response, co_await read_from_server(layout, replica, hedged_read.read,
@@ -152,6 +154,7 @@ Task<Result<rpc::Response<pb::Read>>> read_from_server(Layout& layout, ReplicaPl
   Backoff backoff = layout.create_backoff();
   for (size_t failure_count = 1;; ++failure_count) {
     if (!layout.permits(read.range, pb::IOMODE_READ)) {
+      if (read.on_wait) read.on_wait();
       CO_RETURN_IF_ERROR(co_await layout.acquire_segment(read.range, kWholeFile, pb::IOMODE_READ));
     }
     std::string ticket = layout.get_ticket();
@@ -195,6 +198,7 @@ Task<Result<ReplicaReply>> read_from_replicas(Layout& layout, StripeRead& read,
     }
     while (!hedged_read.outcome && !are_all_corrupt(hedged_read, candidates) &&
            layout.get_status() && layout.get_epoch() == epoch) {
+      if (read.on_wait && hedged_read.failed_server_ids.size() == candidates.size()) read.on_wait();
       co_await hedged_read.changed.wait(kReadPlacementPollInterval);
     }
     if (hedged_read.outcome) co_return std::move(*hedged_read.outcome);

@@ -126,22 +126,31 @@ class Lease {
     }
   }
 
-  // Uses one request id.
+  // Uses one request id, until the server has refused that for good.
   template <typename M>
   Task<Result<typename M::Reply>> call_once(typename M::Request request) {
-    const uint64_t request_id = next_request_id_++;
+    uint64_t request_id = next_request_id_++;
     outstanding_ids_.insert(request_id);
     const absl::Cleanup on_exit = [&] { outstanding_ids_.erase(request_id); };
     if constexpr (std::is_same_v<M, pb::LayoutCommit>) space_grants_.add_stored_bytes(request);
+    std::function<void(typename M::Request&)> renew_request_id;
     if constexpr (requires { request.mutable_context(); }) {
       fill_context(*request.mutable_context(), request_id);
+      renew_request_id = [this, &request_id](typename M::Request& refused) {
+        outstanding_ids_.erase(std::exchange(request_id, next_request_id_++));
+        outstanding_ids_.insert(request_id);
+        fill_context(*refused.mutable_context(), request_id);
+      };
     }
     Precondition* precondition = nullptr;
     if (needs_precondition<M>(request)) precondition = co_await get_precondition();
     AttemptCheck check(*this, precondition, changes_files<M>(request));
     Result<typename M::Reply> reply;
     do {
-      reply = co_await link_.call<M>(request, options_.operation_timeout, &check);
+      if constexpr (requires { request.mutable_context(); }) {
+        request.mutable_context()->set_request_id(request_id);
+      }
+      reply = co_await link_.call<M>(request, options_.operation_timeout, &check, renew_request_id);
     } while (has_error(reply, ErrorCode::kTimeout) && options_.waits_through_outages &&
              !check.has_failed());
     if (has_error(reply, ErrorCode::kExpired)) mark_expired();

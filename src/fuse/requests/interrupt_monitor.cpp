@@ -22,6 +22,8 @@ constexpr Duration kLockWaitGraceDuration = 2s;
 constexpr Duration kCleanupDuration = 5s;
 // Slurm drains a node whose job outlives SIGKILL by 60 s.
 constexpr Duration kMaxExitTimeout = 40s;
+// Each of them has a thread.
+constexpr size_t kMaxAnsweredReleaseCount = 8192;
 
 }  // namespace
 
@@ -53,10 +55,22 @@ void InterruptMonitor::admit_request(const ActiveRequest& request) {
   lock.unlock();
   announce_blocking();
   lock.lock();
-  while (std::ranges::any_of(entries_, is_predecessor)) abandoned_request_ended_.wait(lock);
+  for (auto position = std::ranges::find_if(entries_, is_predecessor); position != entries_.end();
+       position = std::ranges::find_if(entries_, is_predecessor)) {
+    auto& shared_condition = position->second.ended;
+    if (!shared_condition) shared_condition = std::make_shared<std::condition_variable_any>();
+    const auto ended = shared_condition;
+    ended->wait(lock);
+  }
 }
 
 void InterruptMonitor::add_blocked_request(ActiveRequest& request) {
+  // A RELEASE may wait for a server, and must not keep one of the kernel's background slots. The
+  // kernel ignores the handler's later reply.
+  if (request.opcode == FUSE_RELEASE && ++blocked_release_count_ <= kMaxAnsweredReleaseCount) {
+    const fuse_out_header reply{.len = sizeof(reply), .unique = request.id};
+    std::ignore = write(device_, &reply, sizeof(reply));
+  }
   const MutexLock lock(mutex_);
   const Clock::time_point now = Clock::now();
   const bool is_due = now < kill_window_end_;
@@ -68,11 +82,11 @@ void InterruptMonitor::add_blocked_request(ActiveRequest& request) {
 }
 
 void InterruptMonitor::remove_blocked_request(const ActiveRequest& request) {
+  if (request.opcode == FUSE_RELEASE) --blocked_release_count_;
   const MutexLock lock(mutex_);
-  entries_.erase(request.id);
-  if (!request.is_abandoned()) return;
-  --abandoned_count_;
-  abandoned_request_ended_.notify_all();
+  const auto ended = std::move(entries_.extract(request.id).mapped().ended);
+  if (request.is_abandoned()) --abandoned_count_;
+  if (ended) ended->notify_all();
 }
 
 void InterruptMonitor::record_interrupt(uint64_t request_id) {

@@ -47,6 +47,7 @@ class InterruptMonitor {
     // When the thread was first seen with a termination request.
     std::optional<Clock::time_point> signal_time;
     std::shared_future<bool> is_rank;  // For a read or write; checked from `signal_time` on.
+    std::shared_ptr<std::condition_variable_any> ended;  // Set once a later request waits for it.
   };
 
   void record_interrupt(uint64_t request_id);
@@ -84,7 +85,7 @@ class InterruptMonitor {
   bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
   std::atomic<size_t> abandoned_count_ = 0;  // Among `entries_`.
   std::condition_variable_any wakeup_;
-  std::condition_variable_any abandoned_request_ended_;
+  std::atomic<size_t> blocked_release_count_ = 0;
   std::thread thread_;
 };
 
