@@ -30,7 +30,7 @@ Read in Linux's `fs/fuse/dir.c`, `readdir.c` and `notify.c`:
 | --- | --- |
 | Timeouts of seconds, and invalidations | Not built. The invalidation of a name takes its directory's lock, which a local `create` that waits for the revocation holds. It also unhashes the name, which breaks `getcwd` and detaches mounts. |
 | `FUSE_NOTIFY_INC_EPOCH` | Needs no lock, but unhashes every name, and older kernels lack it |
-| A timeout of one tick, which a revocation waits out | Chosen. A path's directories then cost one request per 8 ms, and a file one LOOKUP. A timer signal clears the timeouts of a reply that is about to be late. |
+| A timeout of one tick, which a revocation waits out | Chosen, and [removed later](bugs/kernel-name-timeouts.md). A path's directories then cost one request per 8 ms, and a file one LOOKUP. A timer signal clears the timeouts of a reply that is about to be late. |
 | READDIRPLUS | Not built: most of its attributes would expire before `du` gets to them |
 | Pages and listings in the kernel's cache | Not built: the kernel validates them by modification time, which a program can set back |
 

@@ -2,6 +2,9 @@
 
 import concurrent.futures
 import contextlib
+import os
+import re
+import time
 import tomllib
 from collections.abc import Callable
 from pathlib import Path
@@ -73,3 +76,23 @@ def test_invalid_value_is_refused_with_the_choices(cluster: Cluster) -> None:
                       ["cluster", "up", "--dir", cluster.directory, "--trust-clock", "yes"]):
         result = cluster.run_command(*arguments, check=False)
         assert result.returncode != 0 and "is not auto, true or false" in result.stderr
+
+
+def test_kernel_asks_the_mount_for_each_lookup_of_a_leased_name(
+        start_cluster: StartCluster) -> None:
+    """A timeout in the kernel would start at a time that no revocation can wait for."""
+    cluster = start_cluster(data_servers=2, metadata_servers=1, trust_clock="true")
+    (cluster.mount().path / "file").touch()
+    reader = cluster.mount()
+    time.sleep(1.5)  # Nothing is leased within a second of its last change.
+
+    def count_requests() -> int:
+        counters = Path(f"/proc/{reader.process.pid}/io").read_text()
+        return int(re.findall(r"syscr: (\d+)", counters)[0])
+
+    assert os.listdir(reader.path) == ["file"]
+    for name in "file", "absent":
+        first_count = count_requests()
+        for _ in range(1000):
+            assert (reader.path / name).exists() == (name == "file")
+        assert count_requests() - first_count >= 2000  # The root's attributes, and the name.

@@ -33,7 +33,7 @@ std::optional<NameLeases::LeasedInode> NameLeases::find_inode(FileId file_id,
   const std::optional<const pb::Attributes*> attributes =
       name.empty() ? cache.find_inode(0, file_id) : cache.find_name(0, file_id, name);
   if (!attributes || (name.empty() && *attributes == nullptr)) return std::nullopt;
-  LeasedInode inode{.expiry = cache.get_expiry()};
+  LeasedInode inode;
   if (*attributes != nullptr) inode.attributes = **attributes;
   // The paths of a checkpoint pass leased directories too.
   if (!inode.attributes || !S_ISDIR(inode.attributes->mode())) renew_if_due();
@@ -129,7 +129,7 @@ void NameLeases::store_path(Lease& lease, const pb::StatPath::Request& request,
 Task<> NameLeases::apply_revocations(const pb::CacheLease& revocations) {
   Lease& lease = *session_.get_current_lease();
   if (revocations.client_id() == lease.get_client_id()) apply_lease(lease, revocations, {});
-  if (on_revoked_) co_await on_revoked_();
+  co_return;
 }
 
 NameCache& NameLeases::get_cache() const {

@@ -16,7 +16,6 @@ class NameLeases {
  public:
   struct LeasedInode {
     std::optional<pb::Attributes> attributes;  // Empty for an absent name.
-    LocalTime expiry;                          // No change completes earlier, unless it revokes.
   };
 
   NameLeases(Runtime& runtime, SessionState& session) : runtime_(runtime), session_(session) {}
@@ -27,9 +26,6 @@ class NameLeases {
   // sends no request and checks no permission, so it needs a trusted clock and an unrestricted
   // lease.
   std::optional<LeasedInode> find_inode(FileId file_id, std::string_view name);
-  // A revocation is answered once `handler` returns, after which no copy of an earlier result of
-  // find_inode() may be used.
-  void set_revocation_handler(std::function<Task<>()> handler) { on_revoked_ = std::move(handler); }
 
   // These two return nothing if the call needs a request. The second needs no path or one name.
   Task<std::optional<pb::StatPath::Reply>> find_path(const pb::StatPath::Request& request);
@@ -64,7 +60,6 @@ class NameLeases {
 
   Runtime& runtime_;
   SessionState& session_;
-  std::function<Task<>()> on_revoked_;
   std::atomic<LocalTime> direct_expiry_{LocalTime::min()};
   LocalTime next_renewal_time_ = LocalTime::min();
   size_t walk_length_ = 0;  // The recent listings, less the recent opens.

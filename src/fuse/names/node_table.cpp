@@ -94,12 +94,6 @@ void NodeTable::apply_rename(const Name& source, const Name& target) {
   if (position != directories_.end()) set_name(position->second, target);
 }
 
-uint64_t NodeTable::find_directory(const Name& name) {
-  const MutexLock lock(mutex_);
-  const auto position = directories_.find(name);
-  return position == directories_.end() ? 0 : get_file_id(position->second);
-}
-
 std::optional<size_t> NodeTable::count_names_to(NodeId node_id, uint64_t base_id,
                                                 std::span<const std::string> names) {
   const MutexLock lock(mutex_);

@@ -54,8 +54,6 @@ class NodeTable {
   // For a rename by this mount, which the kernel applies to its nodes.
   void apply_rename(const Name& source, const Name& target);
 
-  // Returns the file id of the directory that the kernel is known to have under `name`, or 0.
-  uint64_t find_directory(const Name& name);
   // Returns the count of leading `names` by which the kernel reaches `node_id` from the directory
   // with the file id `base_id`, if it is known to do so.
   std::optional<size_t> count_names_to(NodeId node_id, uint64_t base_id,

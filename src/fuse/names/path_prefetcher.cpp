@@ -69,8 +69,7 @@ void PathPrefetcher::keep_path_during_call(const Request& request) {
 std::optional<pb::Attributes> PathPrefetcher::get_directory(const Request& request,
                                                             FileId directory_id) {
   std::shared_ptr<PrefetchedPath> path = request.get_prefetched_path();
-  if (path && !request.may_have_skipped(directory_id, path->fetch_time) &&
-      is_second_parent_check(*path, request.get_thread_id(), directory_id)) {
+  if (path && is_second_parent_check(*path, request.get_thread_id(), directory_id)) {
     path->has_repeated_parent = true;
     store_path(request, path);
     return *find_step(*path, path->names.size() - 1);
@@ -102,8 +101,7 @@ std::optional<Result<pb::Attributes>> PathPrefetcher::look_up_name(const Request
                                                                    FileId directory_id,
                                                                    std::string_view name) {
   std::shared_ptr<PrefetchedPath> path = request.get_prefetched_path();
-  const bool is_next = path && is_next_lookup(*path, directory_id, name) &&
-                       !request.may_have_skipped(directory_id, path->fetch_time);
+  const bool is_next = path && is_next_lookup(*path, directory_id, name);
   if (path) path->is_at_last_name = is_next && path->lookup_count + 1 == path->names.size();
   if (!is_next) {
     // The path has entered the mount in another way, or has passed a symbolic link or "..".
@@ -161,7 +159,7 @@ FileId PathPrefetcher::find_start_directory(const PathCall& call, pid_t thread_i
   return identity && identity->device == device_ ? identity->inode_number : 0;
 }
 
-// The kernel passes leased directories without a request, so the first one can be for any step.
+// Leased directories need no path, so the first request that does can be for any step.
 // Returns the names after the request's directory, if the caller's path leads there by plain names.
 std::optional<std::vector<std::string>> PathPrefetcher::find_remaining_names(
     const Request& request, const PathCall& call) const {

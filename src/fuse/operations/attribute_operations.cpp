@@ -87,8 +87,7 @@ Result<pb::Attributes> prefetch_or_fetch_attributes(const Request& request, fuse
 }
 
 std::optional<pb::Attributes> find_leased_attributes(const Request& request, fuse_ino_t inode) {
-  auto answer = request.get_file_system().leased_inodes.find_inode(request, get_file_id(inode), {},
-                                                                   LeasedInodes::Use::kAttributes);
+  auto answer = request.get_file_system().leased_inodes.find_inode(request, get_file_id(inode), {});
   return answer ? std::move(answer->attributes) : std::nullopt;
 }
 
@@ -159,19 +158,13 @@ Status update_size_for_stat(const Request& request, FileId file_id, uint64_t siz
 // Returns false, and sends no reply, unless the inode is leased.
 bool reply_leased_attributes(const Request& request, fuse_ino_t inode) {
   FileSystem& file_system = request.get_file_system();
-  const auto answer = file_system.leased_inodes.find_inode(request, get_file_id(inode), {},
-                                                           LeasedInodes::Use::kReply);
-  if (!answer || !answer->attributes) return false;
-  const pb::Attributes& attributes = *answer->attributes;
+  const std::optional<pb::Attributes> leased = find_leased_attributes(request, inode);
+  if (!leased) return false;
+  const pb::Attributes& attributes = *leased;
   if (S_ISREG(attributes.mode())) file_system.stale_retries.end_resolution(request.get_thread_id());
   file_system.nodes.update_attributes(inode, attributes);
-  file_system.open_files.record_reported_size(attributes, request.get_fetch_time(),
-                                              answer->permit != nullptr);
-  if (answer->permit) {
-    answer->permit->reply_attributes(request.get_raw(), make_entry(attributes));
-  } else {
-    std::ignore = reply_attributes(request, make_entry(attributes));
-  }
+  file_system.open_files.record_reported_size(attributes, request.get_fetch_time());
+  std::ignore = reply_attributes(request, make_entry(attributes));
   return true;
 }
 
@@ -356,10 +349,7 @@ Status get_acl(const Request& request, fuse_ino_t inode, const char* name, size_
   if (inode != kPrivateDirectoryId) {
     ASSIGN_OR_RETURN(const auto attributes, get_attributes_for_acl(request, inode));
     const std::optional<std::string> value = encode_acl_attribute(attributes, name);
-    if (value) {
-      request.get_file_system().leased_inodes.record_acl(attributes.file_id());
-      return reply_sized_bytes(request, *value, capacity);
-    }
+    if (value) return reply_sized_bytes(request, *value, capacity);
   }
   fuse_reply_err(request.get_raw(), ENODATA);
   return {};

@@ -21,8 +21,8 @@ Status fetch_next_page(const Request& request, fuse_ino_t inode, DirectoryStream
   pb::ReadDirectory::Request message;
   *message.mutable_location() = make_location(inode);
   if (!stream.entries.empty()) message.set_start_after(stream.entries.back().name);
-  TimedReplies& timed_replies = request.get_file_system().leased_inodes.get_timed_replies();
-  message.set_needs_lease(!timed_replies.is_changing_names(request.get_thread_id()));
+  message.set_needs_lease(
+      !request.get_file_system().leased_inodes.is_changing_names(request.get_thread_id()));
   ASSIGN_OR_RETURN(const auto reply, request.call(std::move(message)));
   if (stream.entries.empty()) {
     stream.entries = {{".", get_file_id(inode), S_IFDIR}, {"..", reply.parent_id(), S_IFDIR}};

@@ -16,23 +16,19 @@ constexpr double kPrivateNameTimeoutSeconds = 1e9;
 // A lookup leaves the size of a file that may get stores unchanged; see size_update.h.
 Status reply_entry(const Request& request, fuse_ino_t parent, const char* name,
                    const pb::Attributes& attributes, double name_timeout_seconds = 0,
-                   bool may_change_size = false, TimedReplies::Permit* permit = nullptr) {
+                   bool may_change_size = false) {
   const std::optional<uint64_t> unchanged_size =
       may_change_size ? std::nullopt : find_unchanged_size(request, attributes.file_id());
   if (!unchanged_size && (may_change_size || !keep_kernel_size(request, attributes))) {
-    request.get_file_system().open_files.record_reported_size(attributes, request.get_fetch_time(),
-                                                              permit != nullptr);
+    request.get_file_system().open_files.record_reported_size(attributes, request.get_fetch_time());
   }
   NodeTable& nodes = request.get_file_system().nodes;
   fuse_entry_param entry = make_entry(attributes);
   entry.entry_timeout = name_timeout_seconds;
   if (unchanged_size) entry.attr.st_size = static_cast<off_t>(*unchanged_size);
-  const bool may_allocate = permit != nullptr && !nodes.get_last_attributes(attributes.file_id());
   entry.ino = nodes.add_reference(request.get_thread_id(), {parent, name}, attributes);
   request.get_file_system().access_proofs.add_reference(attributes);
-  const int result = permit != nullptr ? permit->reply_entry(request.get_raw(), entry, may_allocate)
-                                       : fuse_reply_entry(request.get_raw(), &entry);
-  if (result != 0) nodes.remove_references(entry.ino, 1);
+  if (fuse_reply_entry(request.get_raw(), &entry) != 0) nodes.remove_references(entry.ino, 1);
   return {};
 }
 
@@ -139,20 +135,16 @@ Status reply_moved_source(const Request& request) {
   return {};
 }
 
-Status reply_leased_name(const Request& request, fuse_ino_t parent, const char* name,
-                         const LeasedInodes::Answer& answer) {
-  record_lookup(request, parent, name, answer.attributes ? &*answer.attributes : nullptr);
-  if (answer.attributes) {
-    ASSIGN_OR_RETURN(const bool has_moved,
-                     has_rename_source_moved(request, parent, name, *answer.attributes));
-    if (has_moved) return reply_moved_source(request);
-    return reply_entry(request, parent, name, *answer.attributes, /*name_timeout_seconds=*/0,
-                       /*may_change_size=*/false, answer.permit.get());
-  }
-  if (!answer.permit)
-    return make_error(ErrorCode::kNotFound, "no such file or directory: \"{}\"", name);
-  answer.permit->reply_entry(request.get_raw(), {}, /*may_allocate=*/false);
-  return {};
+std::optional<Result<pb::Attributes>> find_leased_name(const Request& request, fuse_ino_t parent,
+                                                       const char* name) {
+  FileSystem& file_system = request.get_file_system();
+  if (!file_system.leased_inodes.is_active() ||
+      file_system.stale_retries.is_resolving(request.get_thread_id()))
+    return std::nullopt;
+  auto answer = file_system.leased_inodes.find_inode(request, get_file_id(parent), name);
+  if (!answer) return std::nullopt;
+  if (answer->attributes) return std::move(*answer->attributes);
+  return make_error(ErrorCode::kNotFound, "no such file or directory: \"{}\"", name);
 }
 
 Status look_up_name(const Request& request, fuse_ino_t parent, const char* name) {
@@ -164,21 +156,15 @@ Status look_up_name(const Request& request, fuse_ino_t parent, const char* name)
     fuse_reply_entry(request.get_raw(), &entry);
     return {};
   }
-  FileSystem& file_system = request.get_file_system();
-  if (file_system.leased_inodes.is_active() &&
-      !file_system.stale_retries.is_resolving(request.get_thread_id())) {
-    const auto answer = file_system.leased_inodes.find_inode(request, get_file_id(parent), name,
-                                                             LeasedInodes::Use::kReply);
-    if (answer) return reply_leased_name(request, parent, name, *answer);
-  }
-  const Result<pb::Attributes> resolved = resolve_name(request, parent, name);
+  const auto leased = find_leased_name(request, parent, name);
+  const Result<pb::Attributes> resolved = leased ? *leased : resolve_name(request, parent, name);
   record_lookup(request, parent, name, resolved ? &*resolved : nullptr);
   RETURN_IF_ERROR(resolved);
   const pb::Attributes& attributes = *resolved;
   ASSIGN_OR_RETURN(const bool has_moved,
                    has_rename_source_moved(request, parent, name, attributes));
   if (has_moved) return reply_moved_source(request);
-  request.store_lookup(attributes);
+  if (!leased) request.store_lookup(attributes);
   return reply_entry(request, parent, name, attributes);
 }
 
@@ -223,14 +209,9 @@ Status make_link(const Request& request, fuse_ino_t inode, fuse_ino_t parent, co
   return reply_entry(request, parent, name, attributes);
 }
 
-// The kernel sends no LOOKUP for a name with a timeout.
 FileId find_looked_up_directory(const Request& request, fuse_ino_t parent, const char* name) {
-  FileSystem& file_system = request.get_file_system();
-  const auto looked_up_id =
-      file_system.directory_lookups.find_directory(request.get_thread_id(), {parent, name});
-  if (looked_up_id) return *looked_up_id;
-  const FileId cached_id = file_system.nodes.find_directory({parent, name});
-  return request.may_have_skipped(cached_id, request.get_fetch_time()) ? cached_id : 0;
+  DirectoryLookups& lookups = request.get_file_system().directory_lookups;
+  return lookups.find_directory(request.get_thread_id(), {parent, name}).value_or(0);
 }
 
 template <bool is_directory>

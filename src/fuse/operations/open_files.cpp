@@ -32,7 +32,7 @@ FuseHandle& OpenFiles::add_handle(std::shared_ptr<client::File> file, FileId fil
     log_event({.file_id = file_id, .size = size});
     entry.inode->kernel_size.add_candidate(*size);
   } else if (entry.handles.empty()) {
-    size_log_.restore_kernel_size(file_id, ActiveRequest::get_current().thread_id, is_writable,
+    size_log_.restore_kernel_size(file_id, ActiveRequest::get_current().thread_id,
                                   entry.inode->kernel_size);
   }
   if (const auto error = unreported_errors_.find(file_id); error != unreported_errors_.end()) {
@@ -109,15 +109,13 @@ OpenInode* OpenFiles::log_event(const SizeEvent& event) {
   return position == entries_.end() ? nullptr : position->second.inode.get();
 }
 
-void OpenFiles::record_reported_size(const pb::Attributes& attributes, LocalTime fetch_time,
-                                     bool has_timeout) {
+void OpenFiles::record_reported_size(const pb::Attributes& attributes, LocalTime fetch_time) {
   if (!S_ISREG(attributes.mode())) return;
   const MutexLock lock(mutex_);
   OpenInode* inode = log_event({.file_id = attributes.file_id(),
                                 .size = attributes.size(),
                                 .thread_id = ActiveRequest::get_current().thread_id,
-                                .fetch_time = fetch_time,
-                                .has_timeout = has_timeout});
+                                .fetch_time = fetch_time});
   if (inode == nullptr) return;
   inode->kernel_size.add_candidate(attributes.size(), fetch_time);
   // The caller may go on to read up to the size that it is told.

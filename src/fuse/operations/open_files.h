@@ -153,8 +153,7 @@ class OpenFiles {
   [[nodiscard]] bool record_write_back_error(FileId file_id, ErrorCode code);
   std::optional<ErrorCode> take_write_back_error(FuseHandle& handle);
   // Call it before each LOOKUP or GETATTR reply. `attributes` are not older than `fetch_time`.
-  void record_reported_size(const pb::Attributes& attributes, LocalTime fetch_time,
-                            bool has_timeout = false);
+  void record_reported_size(const pb::Attributes& attributes, LocalTime fetch_time);
   // For any other reply from which the kernel may cache `size`.
   void record_candidate(FileId file_id, uint64_t size);
   // See KernelSize. Call it without a `size` before that is fetched, and again before the reply.

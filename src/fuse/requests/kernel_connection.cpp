@@ -105,6 +105,26 @@ int reply_with_body(fuse_req_t request, const Body& body) {
   return fuse_reply_buf(request, reinterpret_cast<const char*>(&body), sizeof(body));
 }
 
+fuse_attr encode_kernel_attributes(const struct stat& status) {
+  fuse_attr attributes{};
+  attributes.ino = status.st_ino;
+  attributes.size = status.st_size;
+  attributes.blocks = status.st_blocks;
+  attributes.atime = status.st_atim.tv_sec;
+  attributes.mtime = status.st_mtim.tv_sec;
+  attributes.ctime = status.st_ctim.tv_sec;
+  attributes.atimensec = status.st_atim.tv_nsec;
+  attributes.mtimensec = status.st_mtim.tv_nsec;
+  attributes.ctimensec = status.st_ctim.tv_nsec;
+  attributes.mode = status.st_mode;
+  attributes.nlink = status.st_nlink;
+  attributes.uid = status.st_uid;
+  attributes.gid = status.st_gid;
+  attributes.blksize = status.st_blksize;
+  attributes.rdev = status.st_rdev;
+  return attributes;
+}
+
 }  // namespace
 
 tl::expected<std::span<char>, int> receive_request(FileSystem& file_system, RequestBuffer& buffer,
@@ -153,26 +173,6 @@ int reply_to_create(fuse_req_t request, const fuse_entry_param& entry, uint64_t 
   } body{{.nodeid = entry.ino, .attr = encode_kernel_attributes(entry.attr)},
          {.fh = handle, .open_flags = kFileOpenFlags}};
   return reply_with_body(request, body);
-}
-
-fuse_attr encode_kernel_attributes(const struct stat& status) {
-  fuse_attr attributes{};
-  attributes.ino = status.st_ino;
-  attributes.size = status.st_size;
-  attributes.blocks = status.st_blocks;
-  attributes.atime = status.st_atim.tv_sec;
-  attributes.mtime = status.st_mtim.tv_sec;
-  attributes.ctime = status.st_ctim.tv_sec;
-  attributes.atimensec = status.st_atim.tv_nsec;
-  attributes.mtimensec = status.st_mtim.tv_nsec;
-  attributes.ctimensec = status.st_ctim.tv_nsec;
-  attributes.mode = status.st_mode;
-  attributes.nlink = status.st_nlink;
-  attributes.uid = status.st_uid;
-  attributes.gid = status.st_gid;
-  attributes.blksize = status.st_blksize;
-  attributes.rdev = status.st_rdev;
-  return attributes;
 }
 
 }  // namespace leasefs::fuse

@@ -4,7 +4,6 @@
 #pragma once
 
 #include <fuse_lowlevel.h>
-#include <linux/fuse.h>
 
 #include <span>
 
@@ -25,6 +24,5 @@ void process_request(FileSystem& file_system, std::span<char> message);
 // attributes.
 int reply_to_open(fuse_req_t request, uint64_t handle);
 int reply_to_create(fuse_req_t request, const fuse_entry_param& entry, uint64_t handle);
-fuse_attr encode_kernel_attributes(const struct stat& status);
 
 }  // namespace leasefs::fuse

@@ -52,20 +52,13 @@ Request::Request(fuse_req_t raw, CallerCheck& caller_check)
   file_system_.nodes.observe_request(get_thread_id(), ActiveRequest::get_current().node_id);
   if (const ActiveRequest& request = ActiveRequest::get_current();
       request.is_modifying && request.opcode != FUSE_WRITE) {
-    file_system_.leased_inodes.get_timed_replies().record_change(get_thread_id());
+    file_system_.leased_inodes.record_change(get_thread_id());
   }
   if (const ActiveRequest& request = ActiveRequest::get_current(); request.opcode != FUSE_LOOKUP &&
                                                                    request.opcode != FUSE_READ &&
                                                                    request.opcode != FUSE_WRITE) {
     file_system_.rename_lookups.observe_request(get_thread_id(), request.node_id,
                                                 request.is_modifying);
-  }
-  // An OPEN must not take the layout of an earlier system call, whose last steps the kernel
-  // skipped.
-  if (prefetched_path_ && prefetched_path_->reply.has_layout() &&
-      may_have_skipped(prefetched_path_->reply.steps().rbegin()->file_id(),
-                       prefetched_path_->fetch_time)) {
-    prefetched_path_ = nullptr;
   }
   if (preceding_lookup_) fetch_time_ = std::min(fetch_time_, preceding_lookup_->fetch_time);
   if (prefetched_path_) fetch_time_ = std::min(fetch_time_, prefetched_path_->fetch_time);
@@ -90,7 +83,6 @@ const pb::Attributes* Request::find_preceding_lookup(FileId file_id) const {
     return nullptr;
   }
   const bool is_usable = attributes.file_id() == file_id &&
-                         !may_have_skipped(file_id, fetch_time) &&
                          file_system_.open_files.may_reuse_attributes(attributes, fetch_time) &&
                          read_system_call(get_thread_id()) == call;
   return is_usable ? &attributes : nullptr;

@@ -54,7 +54,7 @@ struct FileSystem {
   AccessProofs access_proofs;
   LostLocks lost_locks{context, session, open_files};
   NodeTable nodes;
-  LeasedInodes leased_inodes{context.get_runtime(), session.get_name_leases()};
+  LeasedInodes leased_inodes{session.get_name_leases()};
   // Unless an inode is leased, the kernel sends LOOKUP and then GETATTR within one open() or
   // stat().
   NextRequestCache<CachedLookup> lookup_cache{1s};
@@ -110,11 +110,6 @@ class Request {
   // Returns the result of the thread's preceding request if that has looked up `file_id` during the
   // same system call, and may answer this one. Otherwise returns null.
   [[nodiscard]] const pb::Attributes* find_preceding_lookup(FileId file_id) const;
-  // True if the kernel may have skipped requests for `file_id` since `time`. A later request may
-  // then belong to another system call than a fetch at that time.
-  [[nodiscard]] bool may_have_skipped(FileId file_id, LocalTime time) const {
-    return file_system_.leased_inodes.get_timed_replies().may_have_cached(file_id, time);
-  }
   // Null unless the preceding request of the same thread has left one.
   [[nodiscard]] const std::shared_ptr<PrefetchedPath>& get_prefetched_path() const {
     return prefetched_path_;

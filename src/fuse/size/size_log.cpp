@@ -19,8 +19,7 @@ bool SizeLog::is_newest_size(FileId file_id, uint64_t size, LocalTime fetch_time
 // opening thread, it has a size that the mount gave it after it began to serve the first. A reply
 // with a timeout stands for both, because its file has been unchanged for a second. An open for
 // writing does not rely on that.
-void SizeLog::restore_kernel_size(FileId file_id, pid_t thread_id, bool is_writable,
-                                  KernelSize& kernel_size) const {
+void SizeLog::restore_kernel_size(FileId file_id, pid_t thread_id, KernelSize& kernel_size) const {
   size_t own_reply_count = 0;
   std::optional<LocalTime> start_time;
   size_t age = 1;
@@ -36,7 +35,6 @@ void SizeLog::restore_kernel_size(FileId file_id, pid_t thread_id, bool is_writa
         event.thread_id == thread_id && ++own_reply_count == 2) {
       start_time = event.fetch_time;
     }
-    if (event.has_timeout && !is_writable && !start_time) start_time = event.fetch_time;
   }
   if (age > kCapacity) kernel_size.mark_size_unknown();
   const SizeEvent* overwrite = find_last_overwrite(file_id);

@@ -21,7 +21,6 @@ struct SizeEvent {
   std::optional<uint64_t> size;  // Empty if it is unknown.
   pid_t thread_id = 0;           // Of a LOOKUP, a GETATTR or an overwrite.
   LocalTime fetch_time;          // The size is not older.
-  bool has_timeout = false;      // The kernel may use it without asking again.
 };
 
 class SizeLog {
@@ -31,8 +30,7 @@ class SizeLog {
   // that was fetched before its request, because the kernel takes it for the newest.
   [[nodiscard]] bool is_newest_size(FileId file_id, uint64_t size, LocalTime fetch_time) const;
   // For the first handle of a file, which `thread_id` is opening.
-  void restore_kernel_size(FileId file_id, pid_t thread_id, bool is_writable,
-                           KernelSize& kernel_size) const;
+  void restore_kernel_size(FileId file_id, pid_t thread_id, KernelSize& kernel_size) const;
 
  private:
   struct Entry {
