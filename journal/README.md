@@ -220,6 +220,10 @@ Open:
 
 Fixed; an entry names any part that remains:
 
+- [A hung disk stopped all reads and writes of its server, also after its replacement](bugs/hung-disk-holds-shared-budgets.md)
+- [Reads hid hung writes, `ENODATA` failed no disk, and `EMFILE` failed all of them](bugs/disk-faults-misjudged.md)
+- [Calls that waited for one server stopped the whole mount](bugs/waiting-calls-hold-client-limits.md)
+- [All locks above 4 EiB were one lock](bugs/locks-beyond-the-largest-file.md)
 - [Killing a job created a replica on every stripe of its files](bugs/aborts-create-replicas.md)
 - [Commands and the library bypassed access checks](bugs/commands-bypass-access-checks.md)
 - [A server whose link dropped large packets blocked every write to it](bugs/large-packets-dropped.md)
