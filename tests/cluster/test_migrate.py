@@ -7,7 +7,7 @@ import signal
 
 import pytest
 
-from cluster.restores import (finish_restore, get_file_id, list_lost_files, recover_known_files,
+from cluster.restores import (finish_restore, get_file_id, list_stripe_servers, recover_file,
                               restore_backup, restore_cluster, take_backup, wait_until_fsck_passes,
                               wait_until_records_are_applied)
 from cluster.workloads import MIB, assert_same_bytes, generate_bytes
@@ -142,16 +142,16 @@ def test_restore_finds_the_data_of_migrated_files(start_cluster):
 
 
 def test_restore_keeps_later_writes_under_the_storage_id_from_before_a_migration(start_cluster):
-    cluster = start_cluster(metadata_servers=1, data_servers=2)
+    cluster = start_cluster(metadata_servers=1, data_servers=3)
     cluster.run_command("put", "-", "/file", input="first")
     file_id = get_file_id(cluster, "/file")
+    wait_until_records_are_applied(cluster)
     earlier_backup_path = take_backup(cluster, "earlier.backup")
+    cluster.stop_node(list_stripe_servers(cluster, "/file")[0][0])  # It keeps the old form.
     cluster.run_command("migrate", "/file", "--stripe-count=1", "--stripe-unit=64K")
-    wait_until(lambda: not any(cluster.directory.glob(f"ds*/data/{file_id}-*")),
-               "the old form is deleted")
     later_backup_path = take_backup(cluster, "later.backup")
     restore_cluster(cluster, earlier_backup_path)
-    assert recover_known_files(cluster) == ["/file"]
+    recover_file(cluster, file_id, "/file")
     client = cluster.start_client()
     client.write_file("/file", b"second")
     client.disconnect()
@@ -159,21 +159,10 @@ def test_restore_keeps_later_writes_under_the_storage_id_from_before_a_migration
 
     assert restore_cluster(cluster, later_backup_path)["diverged_replica_count"] == 2
     assert cluster.start_client("restored").read_file("/file") == b"first"
-    [log_path] = cluster.get_disk_path("ds0").glob("diverged-*.log")
+    log_path, _ = cluster.directory.glob("ds*/data/diverged-*.log")
     output_path = cluster.directory / "exported"
     cluster.run_command("lost-found", "export", log_path, "--output", output_path)
     assert output_path.read_bytes() == b"second"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the replicas of the new form do not store the id of their file")
-def test_restore_of_an_earlier_backup_keeps_the_path_of_a_migrated_file(start_cluster):
-    cluster = start_cluster(metadata_servers=1, data_servers=2)
-    cluster.run_command("put", "-", "/file", input="saved")
-    backup_path = take_backup(cluster)
-    cluster.run_command("migrate", "/file", "--stripe-count=1", "--stripe-unit=64K")
-    restore_cluster(cluster, backup_path)
-    assert all(file["path"] == "/file" for file in list_lost_files(cluster).values())
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="user 0 owns the copy")

@@ -104,6 +104,21 @@ def test_restriction_of_an_unwritten_file_is_not_undone(start_cluster: StartClus
     assert (path.read_text(), path.stat().st_mode) == ("secret", 0o100600)
 
 
+def test_lost_found_shows_the_mode_without_the_mask_of_an_acl(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    mount = cluster.mount()
+    (mount.path / "file").write_text("secret")
+    # user::rw-, user:OTHER_USER:rw-, group::---, mask::rw-, other::---
+    os.setxattr(mount.path / "file", ACL_ATTRIBUTE, struct.pack(
+        "<I" + "HHi" * 5, 2, 1, 6, -1, 2, 6, OTHER_USER, 4, 0, -1, 16, 6, -1, 32, 0, -1))
+    backup_path = take_backup(cluster)
+    (mount.path / "file").write_text("changed")
+    mount.unmount()
+    wait_until_fsck_passes(cluster)
+    restore_cluster(cluster, backup_path)
+    assert [file["mode"] for file in list_lost_files(cluster).values()] == ["0600"]
+
+
 @needs_root
 @pytest.mark.parametrize("is_archived", [False, True])
 def test_restriction_of_a_directory_protects_its_older_bytes_once_it_is_archived(

@@ -186,13 +186,17 @@ Result<std::vector<DivergedLogs>> group_diverged_logs(std::span<const fs::path> 
       return make_error(ErrorCode::kInvalidArgument,
                         "{} is not named diverged-RESTORE-FILE-STRIPE.log", path.native());
     }
+    if (!logs.empty() && logs.begin()->first.file_id != key->file_id) {
+      return make_error(ErrorCode::kInvalidArgument, "{} and {} are replicas of different files",
+                        logs.begin()->second.native(), path.native());
+    }
     if (const auto [entry, is_new] = logs.emplace(*key, path); !is_new) {
       return make_error(ErrorCode::kInvalidArgument, "{} and {} are copies of one replica",
                         entry->second.native(), path.native());
     }
   }
-  std::map<std::pair<FileId, uint32_t>, DivergedLogs> logs_by_stripe;
-  for (const auto& [key, path] : logs) logs_by_stripe[{key.file_id, key.stripe}].emplace(key, path);
+  std::map<uint32_t, DivergedLogs> logs_by_stripe;
+  for (const auto& [key, path] : logs) logs_by_stripe[key.stripe].emplace(key, path);
   std::vector<DivergedLogs> stripes;
   stripes.reserve(logs_by_stripe.size());
   for (auto& [stripe, stripe_logs] : logs_by_stripe) stripes.push_back(std::move(stripe_logs));

@@ -13,6 +13,7 @@ namespace leasefs::data {
 // The `diverged-*.log` files of one stripe: one mirror, or shards.
 using DivergedLogs = std::map<ReplicaKey, std::filesystem::path>;
 
+// Fails unless all `paths` are of one file.
 Result<std::vector<DivergedLogs>> group_diverged_logs(std::span<const std::filesystem::path> paths);
 
 // Writes the committed bytes of the stripe to `output_descriptor`, at their offsets in the file,

@@ -25,7 +25,19 @@ void encode_fragment_scheme(const StoredPayload& payload, pb::InventoryEntry& en
   }
 }
 
-void encode_replica_state(const ReplicaState& state, pb::InventoryEntry& entry) {
+ByteRange find_overwritten_range(const StoredBatch& batch, const ExtentIndex& index) {
+  ByteRange hull;
+  for (const Extent& extent : batch.extents) {
+    for (const StoredExtent& part :
+         index.find_extents({extent.offset, extent.offset + extent.length})) {
+      hull = hull.get_hull(part.get_range());
+    }
+  }
+  return hull;
+}
+
+void encode_replica_state(const ReplicaImage& image, pb::InventoryEntry& entry) {
+  const ReplicaState& state = image.state;
   const RecordSummary& summary = state.get_summary();
   entry.set_version(summary.version);
   entry.set_restore_number(summary.restore_number);
@@ -46,6 +58,9 @@ void encode_replica_state(const ReplicaState& state, pb::InventoryEntry& entry) 
       last->set_transaction(id.transaction);
     }
     if (id.sequence == last->batch_count()) last->set_batch_count(id.sequence + 1);
+    *last->mutable_overwritten_range() =
+        encode_range(decode_range(last->overwritten_range())
+                         .get_hull(find_overwritten_range(*batch, *image.index)));
   }
 }
 
@@ -91,7 +106,7 @@ Task<Status> describe_replica(RoutedReplica source, std::vector<StripingConstrai
       }));
   co_await source.disk->get_storage().process_extents(
       extent_count, [entry, constraints, image = std::move(image)] {
-        encode_replica_state(image.state, *entry);
+        encode_replica_state(image, *entry);
         encode_visible_extents(*image.index, constraints, *entry);
       });
   result = std::move(*entry);

@@ -119,6 +119,10 @@ void MigrationService::finish_migration(const Caller& caller,
   stored::FinishMigration& change = *record.add_mutations()->mutable_finish_migration();
   change.set_target_id(target_id);
   change.set_uncommitted_end(std::min(request.uncommitted_end(), kMaxFileSize));
+  // Its record gives the new storage the id of the file, for the restore of an earlier backup.
+  stored::ChangeMarker& marker = *record.add_mutations()->mutable_add_change_marker();
+  marker.set_file_id(source_id);
+  marker.set_unused_id(term_.allocate_id(record));
   sessions_.write_outcome(caller, std::move(record));
   spdlog::info("file {} is migrated, and has the storage id {}", source_id, target_id);
   term_.runtime.reach_fault_point("migration_finished");

@@ -84,8 +84,10 @@ bool may_restrict_access(const stored::Attributes& previous, const stored::Attri
 void add_change_marker(stored::Record& record, const Term& term, const Inode& inode,
                        bool is_growth = false) {
   const File* file = term.state.find_file(inode.get_id());
-  // The marker would abort stale batches, which the restore of a later backup may need.
-  if (file == nullptr || file->stripes.get_entries().empty() || file->has_stale_batches ||
+  // The marker would abort stale batches, which the restore of a later backup may need until
+  // their loss has been accepted.
+  if (file == nullptr || file->stripes.get_entries().empty() ||
+      (file->has_stale_batches && get_losses(*file).has_loss()) ||
       !(is_growth || may_restrict_access(inode.attributes, record.mutations(0).set_attributes()))) {
     return;
   }

@@ -1,6 +1,9 @@
 #include "metadata/restore/file_matching.h"
 
+#include <set>
+
 #include "metadata/restore/backup.h"
+#include "protocol/acl.h"
 #include "protocol/striping_inference.h"
 
 namespace leasefs::metadata {
@@ -110,6 +113,18 @@ std::optional<RedundancyScheme> find_erasure_coding(std::span<const ReportedRepl
   return std::nullopt;
 }
 
+// No replica stores the mirror count, and a lower one than that of any stripe would delete mirrors.
+uint32_t count_reported_mirrors(const State& state, std::span<const ReportedReplica> replicas) {
+  std::map<uint32_t, std::set<std::string>> domains_by_stripe;
+  size_t mirror_count = 0;
+  for (const auto& [server_id, entry] : replicas) {
+    std::set<std::string>& domains = domains_by_stripe[entry.stripe()];
+    domains.insert(state.get_server(server_id).failure_domain());
+    mirror_count = std::max(mirror_count, domains.size());
+  }
+  return std::min<uint32_t>(mirror_count, kMaxMirrorCount);
+}
+
 bool fits_scheme(const pb::InventoryEntry& entry, RedundancyScheme scheme) {
   if (!scheme.is_erasure_coded()) return entry.shard_index() == 0 && !entry.has_scheme();
   return entry.shard_index() < scheme.get_replica_count();
@@ -122,7 +137,9 @@ void add_lost_file(stored::Record& record, const Inode& inode, pb::LostFile::Cau
   pb::LostFile& lost_file = *record.add_mutations()->mutable_put_lost_file();
   lost_file.set_file_id(inode.get_id());
   lost_file.set_cause(cause);
-  lost_file.set_mode(inode.attributes.mode());
+  // The group bits of a file with an ACL are its mask.
+  lost_file.set_mode((inode.attributes.mode() & ~ACCESSPERMS) |
+                     compute_mode_without_acl(get_access_acl(inode.attributes)));
   lost_file.set_user_id(inode.attributes.user_id());
   lost_file.set_group_id(inode.attributes.group_id());
   stored::Attributes& attributes = *record.add_mutations()->mutable_set_attributes();
@@ -164,6 +181,8 @@ struct FileMatcher::Comparison {
   bool is_changed = false;
   bool lacks_data = false;
   bool may_mix_versions = false;  // A stripe may have older bytes than the others.
+  // By writers from after the backup, whose commit no replica may have saved.
+  ByteRange overwritten_range;
   // The lowest truncate_epoch of the stripes that must have the record of any later truncate.
   uint64_t min_truncate_epoch = UINT64_MAX;
   // Of the best replica of each stripe.
@@ -318,8 +337,12 @@ void FileMatcher::compare_stripe(const File& file, uint32_t index,
     }
     if (entry.uncommitted().empty()) continue;
     comparison.adoption.set_has_stale_batches(true);
-    if (entry.uncommitted().rbegin()->layout_id() >= first_lost_id_) {
+    comparison.adoption.add_stale_stripes(index);
+    for (const pb::UncommittedTransaction& transaction : entry.uncommitted()) {
+      if (transaction.layout_id() < first_lost_id_) continue;
       comparison.adoption.set_has_later_writer(true);
+      comparison.overwritten_range =
+          comparison.overwritten_range.get_hull(decode_range(transaction.overwritten_range()));
     }
   }
   // The shards stay, since a server that has the others may still return.
@@ -363,7 +386,8 @@ File FileMatcher::make_unknown_file(Striping striping,
   const size_t server_count = term_.state.servers.size();
   const RedundancyScheme scheme =
       find_erasure_coding(replicas, server_count)
-          .value_or(RedundancyScheme::create_mirrored(term_.options.mirror_count));
+          .value_or(RedundancyScheme::create_mirrored(
+              std::max(term_.options.mirror_count, count_reported_mirrors(term_.state, replicas))));
   ReplicasByServer reported;
   uint64_t truncate_epoch = 0;
   for (const auto& [server_id, entry] : replicas) {
@@ -386,6 +410,20 @@ File FileMatcher::make_unknown_file(Striping striping,
                         .scheme = scheme,
                         .stripes = StripeMap(std::vector(striping.stripe_count, stripe))},
           .stripes = SparseArray<Stripe>(striping.stripe_count)};
+}
+
+const File* FileMatcher::find_migrated_file(std::span<const ReportedReplica> replicas) const {
+  for (const auto& [server_id, entry] : replicas) {
+    const File* file = term_.state.find_file(entry.migrated_file_id());
+    if (file != nullptr && file->get_storage_id() < entry.file_id()) return file;
+  }
+  return nullptr;
+}
+
+void FileMatcher::add_replaced_file(stored::Record& record, const File& file) const {
+  add_lost_file(record, *term_.state.find_inode(file.id), pb::LostFile::CHANGED,
+                term_.runtime.get_wall_time_ns());
+  add_loss(record, file.id, std::max<uint64_t>(file.size, 1));
 }
 
 FileDecision FileMatcher::decide_file(FileId file_id,
@@ -458,6 +496,10 @@ FileDecision FileMatcher::decide_file(FileId file_id,
       *loss.mutable_unrecorded_range() = encode_range({0, loss.lost_end()});
       loss.set_unrecorded_stamp(term_.get_time());
     }
+  } else if (const ByteRange range = comparison.overwritten_range; !range.is_empty()) {
+    stored::AddLoss& loss = add_loss(record, file_id, range.end);
+    *loss.mutable_unrecorded_range() = encode_range(range);
+    loss.set_unrecorded_stamp(term_.get_time());
   }
   return decision;
 }

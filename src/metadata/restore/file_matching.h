@@ -33,6 +33,10 @@ class FileMatcher {
   // `replicas` may be empty only if the state has the file.
   [[nodiscard]] FileDecision decide_file(FileId file_id,
                                          std::span<const ReportedReplica> replicas) const;
+  // Returns the file that a migration after the backup has moved to `replicas`, or null.
+  [[nodiscard]] const File* find_migrated_file(std::span<const ReportedReplica> replicas) const;
+  // Moves such a file to lost+found, although servers that were down may still have all of it.
+  void add_replaced_file(stored::Record& record, const File& file) const;
   [[nodiscard]] bool has_record_after_backup(const pb::InventoryEntry& entry) const;
 
  private:

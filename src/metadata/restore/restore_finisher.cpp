@@ -39,6 +39,7 @@ RestoreFinisher::RestoreFinisher(Term& term,
 Task<Status> RestoreFinisher::finish_restore() {
   co_await remove_lost_names();
   co_await remove_lost_trash_entries();
+  co_await describe_migrated_files();
   term_.runtime.reach_fault_point("restore_names_removed");
   CO_RETURN_IF_ERROR(co_await join_servers());
   term_.runtime.reach_fault_point("restore_joined");
@@ -144,7 +145,14 @@ void RestoreFinisher::decide_file(FileId storage_id, std::span<const ReportedRep
     }
     return;
   }
-  FileDecision decision = matcher_.decide_file(file != nullptr ? file->id : storage_id, replicas);
+  const FileId file_id = file != nullptr ? file->id : storage_id;
+  FileDecision decision = matcher_.decide_file(file_id, replicas);
+  if (decision.cause) {
+    lost_file_ids_.insert(file_id);
+    if (replicas.empty() && decision.cause == pb::LostFile::INCOMPLETE)
+      empty_file_ids_.insert(file_id);
+    record_migration(file_id, replicas, decision.record);
+  }
   if (!decision.cause) {
     progress_.set_restored_file_count(progress_.restored_file_count() + 1);
   } else if (*decision.cause == pb::LostFile::CHANGED) {
@@ -157,6 +165,44 @@ void RestoreFinisher::decide_file(FileId storage_id, std::span<const ReportedRep
   for (const ReportedReplica* replica : decision.diverged_replicas) add_diverged_replica(*replica);
   if (!is_dry_run_ && !decision.record.mutations().empty()) {
     term_.write_record(std::move(decision.record));
+  }
+}
+
+// The migrated file has a lower storage id, so it has been decided.
+void RestoreFinisher::record_migration(FileId lost_id, std::span<const ReportedReplica> replicas,
+                                       stored::Record& record) {
+  const File* migrated = matcher_.find_migrated_file(replicas);
+  const pb::LostFile* lost_file = find_value(term_.state.lost_files, lost_id);
+  // With a path, an earlier restore has handled it.
+  if (migrated == nullptr || (lost_file != nullptr && !lost_file->path().empty())) return;
+  if (latest_form_ids_.insert_or_assign(migrated->id, lost_id).second &&
+      empty_file_ids_.contains(migrated->id)) {
+    progress_.set_incomplete_file_count(progress_.incomplete_file_count() - 1);
+  }
+  if (!lost_file_ids_.insert(migrated->id).second) return;
+  matcher_.add_replaced_file(record, *migrated);
+  progress_.set_restored_file_count(progress_.restored_file_count() - 1);
+  progress_.set_changed_file_count(progress_.changed_file_count() + 1);
+}
+
+Task<> RestoreFinisher::describe_migrated_files() {
+  const State& state = term_.state;
+  ScanPacer pacer(term_.runtime);
+  for (const auto& [migrated_id, lost_id] : latest_form_ids_) {
+    stored::Record record;
+    pb::LostFile& lost_file = *record.add_mutations()->mutable_put_lost_file() =
+        state.lost_files.at(migrated_id);
+    lost_file.set_file_id(lost_id);
+    lost_file.set_cause(state.lost_files.at(lost_id).cause());
+    if (empty_file_ids_.contains(migrated_id)) {
+      record.add_mutations()->set_remove_lost_file(migrated_id);
+    } else {
+      pb::LostFile& old_form = *record.add_mutations()->mutable_put_lost_file() =
+          state.lost_files.at(migrated_id);
+      old_form.clear_path();
+    }
+    term_.write_record(std::move(record));
+    if (pacer.count_moved_file(state.files.at(lost_id))) co_await pacer.pause_scan();
   }
 }
 

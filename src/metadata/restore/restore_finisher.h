@@ -33,6 +33,11 @@ class RestoreFinisher {
   Task<Status> fetch_page(Source& source);
   void add_diverged_replica(const ReportedReplica& replica);
   void decide_file(FileId storage_id, std::span<const ReportedReplica> replicas);
+  // If `replicas` are the new form of a migrated file, adds that file's move to lost+found.
+  void record_migration(FileId lost_id, std::span<const ReportedReplica> replicas,
+                        stored::Record& record);
+  // Moves the path of each migrated file to its new form, and drops an old form without replicas.
+  Task<> describe_migrated_files();
   Task<> remove_lost_names();
   Task<> remove_lost_trash_entries();
   Task<Status> join_servers();
@@ -44,6 +49,9 @@ class RestoreFinisher {
   std::map<ServerId, Source> sources_;
   const bool is_dry_run_;
   pb::FinishRestore::Reply& progress_;
+  absl::flat_hash_set<FileId> lost_file_ids_;   // Also in a dry run.
+  absl::flat_hash_set<FileId> empty_file_ids_;  // Those of them without a replica.
+  std::map<FileId, FileId> latest_form_ids_;    // By migrated file: its new form in lost+found.
 };
 
 }  // namespace leasefs::metadata

@@ -87,6 +87,7 @@ void encode_file(const File& file, absl::flat_hash_set<uint64_t>& ring_ids, stor
   encode_released_ranges(file.fenced, *message.mutable_fenced());
   message.set_fence_id(file.fence_id);
   message.set_has_stale_batches(file.has_stale_batches);
+  message.mutable_stale_stripes()->Add(file.stale_stripes.begin(), file.stale_stripes.end());
   message.mutable_restore_numbers()->assign(file.restore_numbers.begin(),
                                             file.restore_numbers.end());
   for (LayoutId layout_id : file.aborted_layout_ids) message.add_aborted_layout_ids(layout_id);

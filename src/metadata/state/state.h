@@ -123,6 +123,7 @@ struct File {
   // Replicas have uncommitted batches from before a restore. Their abort record waits for the
   // file's next record, so that a later backup still matches the replicas until then.
   bool has_stale_batches = false;
+  StripeList stale_stripes;  // Sorted. They have such batches, and no abort record for them yet.
   // By stripe, the StripeRecord::restore_number of its last record. Empty if all are 0.
   std::vector<uint8_t> restore_numbers;
 

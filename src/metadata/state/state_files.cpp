@@ -88,6 +88,7 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
             .growth_layout_id = message.growth_layout_id(),
             .keeps_require_complete = message.keeps_require_complete(),
             .has_stale_batches = message.has_stale_batches(),
+            .stale_stripes = {message.stale_stripes().begin(), message.stale_stripes().end()},
             .restore_numbers = {message.restore_numbers().begin(), message.restore_numbers().end()},
             .released = decode_released_ranges(message.released()),
             .released_expiry = message.released_expiry(),
@@ -101,6 +102,7 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
   file.aborted_layout_ids.insert(message.aborted_layout_ids().begin(),
                                  message.aborted_layout_ids().end());
   RETURN_IF_ERROR(decode_stripes(message, file));
+  for (const uint32_t stripe : file.stale_stripes) RETURN_IF_ERROR(check_stripe(file, stripe));
   load_losses(file, message);
   if (file.foreign_storage_id != 0)
     state_.file_ids_by_storage_id[file.foreign_storage_id] = file_id;
@@ -267,6 +269,12 @@ void RecordApplier::append_abort_records(File& file, const absl::btree_set<Layou
         .kind = pb::RECORD_ABORT, .first_operand = *first, .second_operand = *std::prev(end)};
     append_records(file, record, stripes);
     first = end;
+  }
+  // See add_restore_fields().
+  if (aborted_ids.contains(kRootId) && !file.stale_stripes.empty()) {
+    remove_stripes(file);
+    file.stale_stripes.clear();
+    add_stripes(file);
   }
   ++file.change_count;
   effects_.files_with_new_records.push_back(file.id);

@@ -37,6 +37,7 @@ void RecordApplier::swap_storage(File& source, File& target) {
   std::swap(source.record_table, target.record_table);
   std::swap(source.restore_numbers, target.restore_numbers);
   std::swap(source.has_stale_batches, target.has_stale_batches);
+  std::swap(source.stale_stripes, target.stale_stripes);
   // A target's commits count the bytes twice that a later pass has copied again.
   const Allocation previous_allocation = source.allocation;
   source.allocation.saved_bytes =

@@ -57,8 +57,14 @@ Status RecordApplier::adopt_replicas(const stored::AdoptReplicas& change) {
     stripes[adopted.stripe()] = {.version = adopted.version()};
     set_restore_number(*file, adopted.stripe(), adopted.restore_number());
   }
+  for (const uint32_t index : change.stale_stripes()) {
+    if (index < file->stripes.size()) continue;
+    return make_error(ErrorCode::kCorrupt, "file {} has no stripe {}", file->id, index);
+  }
   const UsageUpdate update(state_, file->id);
   remove_stripes(*file);
+  file->stale_stripes.assign(change.stale_stripes().begin(), change.stale_stripes().end());
+  normalize_stripe_list(file->stale_stripes);
   file->stripes = SparseArray<Stripe>(file->stripes.size());
   bool has_records = false;
   for (auto& [index, stripe] : stripes) {

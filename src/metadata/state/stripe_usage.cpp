@@ -17,6 +17,10 @@ bool has_irregular_ring_stripes(const File& file) {
          stripes.get_window().replica_count != file.get_replica_count();
 }
 
+bool is_stripe_stale(const File& file, uint32_t stripe) {
+  return std::ranges::binary_search(file.stale_stripes, stripe);
+}
+
 // Tests the placements of the explicit stripes in cyclic order, from `first_stripe` on.
 template <typename Predicate>
 bool has_explicit_stripe(const File& file, uint32_t first_stripe, Predicate predicate) {
@@ -75,7 +79,7 @@ StripeContent get_stripe_content(const File& file, uint32_t stripe) {
   if (state.get_trimmed_version() > 0 || std::ranges::any_of(state.records, is_commit)) {
     return StripeContent::kCommitted;
   }
-  if (!file.writer_ids.empty()) return StripeContent::kUncommitted;
+  if (!file.writer_ids.empty() || is_stripe_stale(file, stripe)) return StripeContent::kUncommitted;
   return state.version == 0 ? StripeContent::kNothing : StripeContent::kRecords;
 }
 
@@ -94,7 +98,7 @@ bool is_file_regular(const File& file, uint32_t first_stripe) {
 }
 
 bool is_stripe_used(const File& file, uint32_t stripe) {
-  return file.stripes[stripe].version > 0 ||
+  return file.stripes[stripe].version > 0 || is_stripe_stale(file, stripe) ||
          !is_stripe_regular(file, file.placement.stripes[stripe]);
 }
 
@@ -111,6 +115,8 @@ bool has_used_stripe(const File& file, ServerId server_id, uint32_t first_stripe
     return has_replica(stripe) && !is_stripe_regular(file, stripe);
   };
   return has_explicit_stripe(file, first_stripe, has_irregular_replica) ||
+         std::ranges::any_of(file.stale_stripes,
+                             [&](uint32_t stripe) { return has_replica(placements[stripe]); }) ||
          std::ranges::any_of(file.stripes.get_entries(), [&](const auto& entry) {
            return entry.value.version > 0 && has_replica(placements[entry.index]);
          });
@@ -124,6 +130,7 @@ StripeList list_used_stripes(const File& file) {
     }
     return stripes;
   }
+  stripes = file.stale_stripes;
   for (const auto& entry : file.stripes.get_entries()) stripes.push_back(entry.index);
   for (const auto& [stripe, placement] : file.placement.stripes.get_explicit_stripes()) {
     if (!is_stripe_regular(file, placement) && file.stripes[stripe].version == 0) {

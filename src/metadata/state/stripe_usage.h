@@ -15,7 +15,7 @@ struct State;
 enum class StripeContent : uint8_t {
   kNothing,
   kRecords,      // Only records without batches, all of which the metadata server still has.
-  kUncommitted,  // Batches of the file's writers, but none that is committed.
+  kUncommitted,  // Batches of the file's writers or stale ones, but none that is committed.
   kCommitted,
 };
 
@@ -26,7 +26,7 @@ bool is_stripe_regular(const File& file, const StripePlacement& stripe);
 // True if every stripe is regular. The search starts at `first_stripe`, so that a caller that
 // changes the stripes in ascending order does not visit all earlier ones each time.
 bool is_file_regular(const File& file, uint32_t first_stripe = 0);
-// A stripe is *used* if it has a version above 0, or is not regular.
+// A stripe is *used* if it has a version above 0 or stale batches, or is not regular.
 bool is_stripe_used(const File& file, uint32_t stripe);
 // True if a used stripe has a replica on `server_id`. `first_stripe` is as for is_file_regular().
 bool has_used_stripe(const File& file, ServerId server_id, uint32_t first_stripe);

@@ -112,7 +112,7 @@ void ReplicaChecker::record_update(FileId file_id, const pb::ReplicaUpdate& upda
   uint64_t version = update.records().first_version();
   const std::vector<StripeRecord> records = decode_stripe_records(update.records()).value();
   for (StripeRecord record : records) {
-    record.file_version = 0;  // It depends on the time of the update.
+    record.file_version = record.migrated_file_id = 0;  // They depend on the time of the update.
     const auto [position, is_new] = stripe.records.emplace(version, record);
     if (position->second != record) {
       report_.add_violation("I10: file {} stripe {} has two different records for version {}",
