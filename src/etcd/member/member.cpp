@@ -84,8 +84,8 @@ class MemberStarter {
       RETURN_IF_ERROR(check_port_is_free(self_.client_port));
       const bool is_foreign = permission == Permission::kQuorum && is_log_foreign();
       if (!is_foreign && may_vote()) {
-        ASSIGN_OR_RETURN(const bool has_passed, run_trial());
-        if (has_passed) return remove_replaced_data(options_.directory);
+        ASSIGN_OR_RETURN(const bool has_passed, run_trial(permission));
+        if (has_passed) return {};
       } else if (permission == Permission::kQuorum) {
         Status status = rejoin_as_learner(is_foreign);
         if (!has_error(status, ErrorCode::kTimeout) &&
@@ -178,7 +178,7 @@ class MemberStarter {
 
   // etcd exits if its files are damaged. After a rollback below the file system, it also does when
   // the leader refers to an entry that it lacks.
-  Result<bool> run_trial() {
+  Result<bool> run_trial(Permission permission) {
     ASSIGN_OR_RETURN(system::ChildProcess etcd, system::ChildProcess::start(build_command()));
     const LocalTime start_time = runtime_.get_time();
     while (!is_serving()) {
@@ -192,7 +192,17 @@ class MemberStarter {
       if (runtime_.get_time() - start_time >= kWaitReportDelay && is_log_foreign()) return false;
       std::this_thread::sleep_for(kMemberPollInterval);
     }
-    if (!is_database_damaged(own_client_, *peers_)) return true;
+    const DatabaseVerdict verdict =
+        check_database(own_client_, *peers_, permission == Permission::kQuorum);
+    if (verdict == DatabaseVerdict::kIntact) {
+      RETURN_IF_ERROR(remove_replaced_data(options_.directory));
+    } else if (verdict == DatabaseVerdict::kIrreplaceable) {
+      spdlog::error(
+          "the database in {} stays, because no quorum has offered a better one; restart each "
+          "member whose journal is damaged, one at a time",
+          options_.directory.string());
+    }
+    if (verdict != DatabaseVerdict::kReplaceable) return true;
     spdlog::warn("the database in {} differs from that of the other members",
                  options_.directory.string());
     failed_trial_count_ = kMaxFailedTrialCount;
@@ -280,7 +290,16 @@ class MemberStarter {
   // learner has no name until it has caught up.
   Result<bool> is_old_identity(const api::Member& member) const {
     const std::string url = member.peer_urls().empty() ? "" : member.peer_urls(0);
-    if (url == self_.get_peer_url()) return true;
+    if (url == self_.get_peer_url()) {
+      // The machine that has replaced this one may have its host name.
+      const bool is_successor = member.id() != log_.member_id && !member.client_urls().empty();
+      if (!is_successor || log_.is_empty() || !is_directory_current(options_.directory))
+        return true;
+      return make_error(ErrorCode::kExists,
+                        "member {} has been replaced by one with another directory; to use this "
+                        "machine again, stop that one and empty {}",
+                        self_.name, options_.directory.string());
+    }
     if (member.name().empty()) {
       return member.is_learner() && !is_peer_url_live(url) &&
              std::ranges::count(options_.members, url, &MemberAddress::get_peer_url) == 0;
@@ -309,6 +328,7 @@ class MemberStarter {
   // Can be interrupted and repeated at any point.
   Status rejoin_as_learner(bool is_foreign) {
     RETURN_IF_ERROR(write_through_peers());
+    ASSIGN_OR_RETURN(const LearnerSource source, prepare_learner_source(*peers_));
     RETURN_IF_ERROR(remove_old_identity());
     spdlog::info("{} rejoins as a learner", self_.name);
     RETURN_IF_ERROR(is_foreign ? archive_foreign_data(options_.directory, log_.cluster_id)
@@ -323,16 +343,22 @@ class MemberStarter {
     ASSIGN_OR_RETURN(system::ChildProcess etcd, system::ChildProcess::start(build_command(&added)));
     api::PromoteMember::Request promotion;
     promotion.set_id(added.member().id());
-    while (!is_serving()) {
+    std::optional<JournalCondition> copy;
+    while (!copy || !is_serving()) {
       if (etcd.has_exited()) return make_error(ErrorCode::kDisconnected, "the learner exited");
-      if (call_peers<api::PromoteMember>(promotion)) continue;
+      if (!copy) copy = verify_copy(own_client_, source);
+      if (copy && copy->is_worse_than(source.journal)) {
+        return make_error(ErrorCode::kDisconnected, "the copy of the journal is damaged");
+      }
+      if (copy && call_peers<api::PromoteMember>(promotion)) continue;
       // Without a quorum the learner stops, or a restarting voter would count it as running.
       RETURN_IF_ERROR(write_through_peers());
       std::this_thread::sleep_for(kMemberPollInterval);
     }
     spdlog::info("{} has caught up and votes again", self_.name);
     RETURN_IF_ERROR(mark_directory_current(options_.directory));
-    return remove_replaced_data(options_.directory);
+    // Without an intact copy, the replaced data may be the last one.
+    return copy->is_intact ? remove_replaced_data(options_.directory) : Status();
   }
 
   const MemberOptions& options_;

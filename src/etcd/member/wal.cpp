@@ -59,6 +59,7 @@ Result<LogSummary> read_log_summary(const std::filesystem::path& data_directory)
       if (pb::WalMetadata metadata;
           record.type() == pb::WalRecord::METADATA && metadata.ParseFromString(record.data())) {
         summary.cluster_id = metadata.cluster_id();
+        summary.member_id = metadata.member_id();
       }
     }
   }

@@ -12,6 +12,7 @@ namespace leasefs::etcd {
 struct LogSummary {
   pb::LogPosition position;  // The last intact entry.
   uint64_t cluster_id = 0;
+  uint64_t member_id = 0;
 
   [[nodiscard]] bool is_empty() const { return position.index() == 0; }
 };
