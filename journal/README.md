@@ -574,6 +574,15 @@ Fixed; an entry names any part that remains:
 - [Partial checkpoints were read below `require_complete`](bugs/partial-checkpoint-is-read.md)
 - [A marked file escaped through a link or a higher directory](bugs/marked-file-gets-a-new-name.md)
 - [The crash of a reader made the last good checkpoint unreadable](bugs/reader-crash-marks-checkpoint.md)
+- [A damaged etcd database spread to all members](bugs/rejoin-spreads-etcd-damage.md)
+- [A replaced machine removed its successor from etcd](bugs/replaced-machine-displaces-etcd-member.md)
+- [A restore deleted the mirrors of a file that its backup lacked](bugs/restore-deletes-mirrors-of-new-file.md)
+- [A drain after a wrong backup dropped a new file](bugs/drain-skips-stale-batches.md)
+- [`lost-found export` wrote two files over each other](bugs/export-mixes-files.md)
+- [A restore lost the path of a migrated file, or showed its old form](bugs/restore-loses-path-of-migrated-file.md)
+- [A restore returned older bytes in place of a commit without an error](bugs/restore-undoes-last-commit.md)
+- [A second restore undid a `chmod` of a file with stale batches](bugs/second-restore-undoes-chmod.md)
+- [Lost+found showed the mask of an ACL as the rights of the group](bugs/lost-found-shows-acl-mask.md)
 
 ## Superseded decisions
 
