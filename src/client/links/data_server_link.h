@@ -43,7 +43,7 @@ class DataServerLink {
   [[nodiscard]] uint64_t get_acknowledged_write_count() const {
     return acknowledged_write_count_ + throttle_.get_throttled_write_count();
   }
-  void expedite_writes() { writes_.expedite_writes(); }
+  void expedite_writes(LayoutId layout_id) { writes_.expedite_writes(layout_id); }
 
   // True if a WRITE that starts now is not abandoned when its ticket expires. Its caller must
   // renew that ticket.

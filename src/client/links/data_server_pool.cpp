@@ -48,9 +48,9 @@ std::vector<DataServerLink*> DataServerPool::list_links_by_availability() {
   return links;
 }
 
-void DataServerPool::expedite_writes() {
+void DataServerPool::expedite_writes(LayoutId layout_id) {
   throttle_.end_pause();
-  for (auto& [server_id, link] : links_) link.expedite_writes();
+  for (auto& [server_id, link] : links_) link.expedite_writes(layout_id);
 }
 
 void DataServerPool::set_server_map(const pb::GetServers::Reply& server_map) {

@@ -27,8 +27,8 @@ class DataServerPool {
   Task<> connect_to_servers();
   // Servers that are up and not failing come first, in an order that differs between pools.
   std::vector<DataServerLink*> list_links_by_availability();
-  // Makes the batches that wait for a reservation urgent.
-  void expedite_writes();
+  // Makes the batches of the layout that wait for a reservation urgent.
+  void expedite_writes(LayoutId layout_id);
   // True if batches wait for a congested path that advances, or for a pause that it has caused.
   [[nodiscard]] bool is_throttled() const {
     return throttle_.is_pausing() || link_monitor_.is_congested();

@@ -94,8 +94,13 @@ std::shared_ptr<WriteQueue::PendingWrite> WriteQueue::select_write(uint64_t cost
   return write;
 }
 
-void WriteQueue::expedite_writes() {
-  for (PendingWrite* write : unsent_writes_) expedite_write(*write);
+void WriteQueue::expedite_writes(LayoutId layout_id) {
+  const auto is_of_layout = [layout_id](const PendingWrite::Slot& slot) {
+    return slot.part != nullptr && slot.part->layout_id == layout_id;
+  };
+  for (PendingWrite* write : unsent_writes_) {
+    if (std::ranges::any_of(write->slots, is_of_layout)) expedite_write(*write);
+  }
 }
 
 void WriteQueue::expedite_write(PendingWrite& write) {

@@ -9,6 +9,7 @@
 #include "client/links/write_throttle.h"
 #include "common/buffer.h"
 #include "protocol/data.pb.h"
+#include "protocol/limits.h"
 
 namespace leasefs::client {
 
@@ -18,6 +19,7 @@ struct WritePart {
   const pb::Batch* batch = nullptr;
   const BufferList* payload = nullptr;
   const pb::JobShare* share = &pb::JobShare::default_instance();
+  LayoutId layout_id = 0;
   bool is_urgent = false;
   std::function<bool()> is_bulk;  // See pb::Write. It may change while the part waits.
   Duration ticket_lifetime{};
@@ -53,8 +55,8 @@ class WriteQueue {
   // Returns the incarnation under which the part is durable. Waits for a grant without a timeout.
   // The queue must outlive the task.
   Task<Result<uint64_t>> write_part(WritePart part);
-  // Makes every WRITE that waits urgent.
-  void expedite_writes();
+  // Makes the WRITEs urgent that wait with a part of the layout.
+  void expedite_writes(LayoutId layout_id);
 
  private:
   struct PendingWrite;

@@ -86,7 +86,7 @@ void BatchSender::set_urgent(bool is_urgent) {
   if (std::exchange(is_urgent_, is_urgent) == is_urgent) return;
   if (!is_urgent) return layout_.get_progress_reporter().stop_reports();
   layout_.get_progress_reporter().start_reports();
-  if (!batches_.empty()) layout_.get_pool().expedite_writes();
+  if (!batches_.empty()) layout_.get_pool().expedite_writes(layout_.get_id());
 }
 
 void BatchSender::handle_layout_change() {
@@ -239,6 +239,7 @@ Task<Result<uint64_t>> BatchSender::transmit_batch(BatchReplication& replication
                                       .batch = &fragment.descriptor,
                                       .payload = &fragment.payload,
                                       .share = &layout_.get_share(),
+                                      .layout_id = layout_.get_id(),
                                       .is_urgent = is_urgent_,
                                       .is_bulk = is_bulk,
                                       .ticket_lifetime = layout_.get_lease()->get_duration(),

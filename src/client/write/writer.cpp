@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kCopySliceSize = 2 * kMiB;
 // An urgent commit splits only a write call that has been running for this long.
 constexpr Duration kMinTimeBeforeSplit = 100ms;
+// By this many sealed batches, an append may exceed the write buffer during an urgent commit.
+constexpr size_t kMaxExcessBatchCount = 8;
 constexpr size_t kMaxTrackedRangeCount = 128;  // Of Transaction::ranges.
 constexpr Duration kRecordPollInterval = 200us;
 
@@ -319,7 +321,7 @@ Task<> Writer::buffer_pieces(WriteCall& call) {
     if (scheduler_) scheduler_->record_write();
     if (call.is_complete()) co_return;
     if (!split_time) split_time = runtime.get_time() + kMinTimeBeforeSplit;
-    if (!buffer_.has_room()) {
+    if (!may_buffer(call)) {
       const LocalTime start_time = runtime.get_time();
       co_await buffer_.wait_for_room(kMinTimeBeforeSplit);
       get_waits().record_wait_since(pb::WAIT_BUFFER, start_time);
@@ -331,9 +333,15 @@ Task<> Writer::buffer_pieces(WriteCall& call) {
   }
 }
 
+// A recall cannot split an append, and must not wait for the files that fill the buffer.
+bool Writer::may_buffer(const WriteCall& call) const {
+  return buffer_.has_room() || (call.appended_piece != nullptr && urgent_commit_count_ > 0 &&
+                                open_->unacknowledged_count < kMaxExcessBatchCount);
+}
+
 void Writer::reserve_fragments(WriteCall& call) {
   const Striping striping = layout_.get_placement()->get_striping();
-  while (!call.is_complete() && call.slice.get_size() < kCopySliceSize && buffer_.has_room()) {
+  while (!call.is_complete() && call.slice.get_size() < kCopySliceSize && may_buffer(call)) {
     const WritePiece& piece = call.pieces[call.piece_index];
     const uint64_t offset = piece.offset + call.piece_offset;
     const size_t length = striping.get_length_in_unit(

@@ -133,6 +133,7 @@ class Writer final : private Stager::Target {
   bool take_stamps(WriteCall& call);
   [[nodiscard]] std::optional<ClusterTime> find_merge_floor(ClusterTime first_stamp);
   Task<> buffer_pieces(WriteCall& call);
+  [[nodiscard]] bool may_buffer(const WriteCall& call) const;
   void reserve_fragments(WriteCall& call);
   void reserve_fragment(PayloadSlice& slice, WritePiece fragment, ClusterTime stamp,
                         ClusterTime merge_floor);

@@ -28,23 +28,19 @@ FairQueue::Position FairQueue::add_transfer(uint64_t transfer_id, const pb::JobS
 void FairQueue::expedite_transfer(Position& position) {
   if (position.is_urgent) return;
   const uint64_t transfer_id = position.transfer->second;
-  remove_transfer(position);
+  Transfers& transfers = jobs_.at(position.job_id).transfers;
+  transfers.erase(position.transfer);
   position.is_urgent = true;
-  position.transfer = urgent_transfers_.emplace(0, transfer_id);
+  position.transfer = transfers.emplace(0, transfer_id);
 }
 
 void FairQueue::remove_transfer(const Position& position) {
-  if (position.is_urgent) {
-    urgent_transfers_.erase(position.transfer);
-    return;
-  }
   Job& job = jobs_.at(position.job_id);
   job.transfers.erase(position.transfer);
   if (job.transfers.empty()) waiting_jobs_.erase({job.start_time, position.job_id});
 }
 
 void FairQueue::grant_transfer(const Position& position, uint64_t byte_count) {
-  if (position.is_urgent) return remove_transfer(position);
   Job& job = jobs_.at(position.job_id);
   job.finish_time = std::max(job.finish_time, position.transfer->first);
   virtual_time_ = std::max(virtual_time_, job.start_time);
@@ -64,10 +60,7 @@ void FairQueue::charge_job(uint64_t job_id, uint64_t byte_count) {
 }
 
 uint64_t FairQueue::get_next_transfer_id() const {
-  const Transfers& transfers = urgent_transfers_.empty()
-                                   ? jobs_.at(waiting_jobs_.begin()->second).transfers
-                                   : urgent_transfers_;
-  return transfers.begin()->second;
+  return jobs_.at(waiting_jobs_.begin()->second).transfers.begin()->second;
 }
 
 }  // namespace leasefs::data

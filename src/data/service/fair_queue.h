@@ -11,7 +11,7 @@ namespace leasefs::data {
 
 // Jobs are served by start-time fair queueing, so one that was idle goes next and has no credit for
 // its idle time. Within a job it is self-clocked fair queueing: a small transfer overtakes large
-// ones, but cannot starve them. Urgent transfers precede all others, and are not charged.
+// ones, but cannot starve them. Urgent transfers precede the others of their job.
 class FairQueue {
   using Transfers = std::multimap<uint64_t, uint64_t>;  // Transfer ids by virtual finish time.
 
@@ -31,7 +31,7 @@ class FairQueue {
   // For bytes beyond those of a grant.
   void charge_job(uint64_t job_id, uint64_t byte_count);
 
-  [[nodiscard]] bool is_empty() const { return urgent_transfers_.empty() && waiting_jobs_.empty(); }
+  [[nodiscard]] bool is_empty() const { return waiting_jobs_.empty(); }
   // The queue must not be empty.
   [[nodiscard]] uint64_t get_next_transfer_id() const;
 
@@ -45,8 +45,7 @@ class FairQueue {
 
   std::map<uint64_t, Job> jobs_;
   std::set<std::pair<double, uint64_t>> waiting_jobs_;  // Those with transfers, by start_time.
-  Transfers urgent_transfers_;
-  double virtual_time_ = 0;  // The start_time of the latest grant that was not urgent.
+  double virtual_time_ = 0;                             // The start_time of the latest grant.
 };
 
 }  // namespace leasefs::data

@@ -77,9 +77,7 @@ void TransferScheduler::record_arrival(uint64_t id, LocalTime first_byte_time,
   const Duration first_byte_delay =
       std::max<Duration>(first_byte_time - reservation.grant_time, 0s);
   byte_count = std::max(byte_count, reservation.requested_bytes);
-  if (const FairQueue::Position& granted = reservation.queue_position; !granted.is_urgent) {
-    queue_.charge_job(granted.job_id, byte_count - reservation.requested_bytes);
-  }
+  queue_.charge_job(reservation.queue_position.job_id, byte_count - reservation.requested_bytes);
   if (reservation.requested_bytes < kLargeWriteCost) {
     mean_growth_bytes_ = ((kGrowthSmoothingFactor - 1) * mean_growth_bytes_ + byte_count -
                           reservation.requested_bytes) /

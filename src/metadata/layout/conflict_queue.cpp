@@ -247,7 +247,9 @@ std::vector<Recalls::RecallPointer> ConflictQueue::Claim::start_recalls(const Fi
   std::vector<const Layout*> rivals;
   for (LayoutId layout_id : find_rival_ids(file, access)) {
     const Layout& layout = state.layouts.at(layout_id);
-    if (layout_id == access.exempt_layout_id) continue;
+    // The migration has fenced a superseded layout, whose holder returns it only after an OPEN that
+    // may be queued behind this claim.
+    if (layout_id == access.exempt_layout_id || layout.is_superseded) continue;
     if (access.only_client_id != 0 && access.only_client_id != layout.client_id) continue;
     if (layout.segments.overlaps(access.range, conflicting_iomode)) rivals.push_back(&layout);
   }

@@ -107,5 +107,41 @@ TEST_F(EarlyEvictionScenario, MigrationWaitsForAWriterThatStallsAtItsRecall) {
   EXPECT_THAT(run_task(std::move(migration)), is_ok());
 }
 
+TEST_F(EarlyEvictionScenario, RecallBehindAMigrationRevokesNothing) {
+  Client& holder = add_holder();
+  hold_frames<pb::LayoutReturn>(holder, rpc::FrameKind::kRequest);
+  auto migration = start_task(migrate_file(connect_client()), 0s);
+  ASSERT_TRUE(
+      simulator.run_until([&] { return cluster.get_network().get_held_frame_count() > 0; }, 60s));
+  auto recall = start_task(recall_file(), 100ms);
+  release_frames();
+  EXPECT_THAT(run_task(std::move(recall), kLease / 2), is_ok());
+  EXPECT_THAT(run_task(std::move(migration)), is_ok());
+  expect_saved_write(holder);
+}
+
+TEST_F(EarlyEvictionScenario, RecalledAppendDoesNotWaitForAnotherFile) {
+  cluster.get_session_options().write_buffer_bytes = 64 * kKiB;
+  Client& holder = add_holder();
+  pb::Open::Request request = make_open_request("/blocked", true);
+  request.mutable_striping()->set_stripe_unit(kMiB);
+  const auto blocked_file = run_task(holder.machine.get_session()->open(request)).value();
+  const std::string bytes = Random(1).draw_bytes(128 * kKiB);
+  cluster.get_network().set_frame_filter([](const FrameEvent& event) {
+    const bool is_large = get_total_size(event.frame.payload) >= 32 * kKiB;
+    return is_large ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  const std::array pieces{client::WritePiece{0, bytes}};
+  auto blocked_write = start_task(blocked_file->write(pieces), 1s);
+  auto append = start_task(holder.file->append_bytes('x', 3), 1s);
+  ASSERT_FALSE(append.is_ready());
+  EXPECT_THAT(run_task(recall_file(), 2s), is_ok());
+  release_frames();
+  EXPECT_THAT(run_task(std::move(append)), is_ok());
+  EXPECT_THAT(run_task(std::move(blocked_write)), is_ok());
+  EXPECT_THAT(run_task(holder.file->close_file()), is_ok());
+  EXPECT_EQ(read_file(), "firstxxx");
+}
+
 }  // namespace
 }  // namespace leasefs::simulation

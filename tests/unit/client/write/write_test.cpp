@@ -205,6 +205,24 @@ TEST_F(WriteTest, RecallExpeditesTheReservationsThatWait) {
   EXPECT_EQ(requests[1].reservation_id(), requests[0].reservation_id());
 }
 
+TEST_F(WriteTest, RecallExpeditesNoReservationOfAnotherLayout) {
+  Session& session = connect_session();
+  const Handle recalled = open_file(session, true);
+  const Handle other = open_file(session, true);
+  ASSERT_NE(recalled.layout_id, other.layout_id);
+  get_server(1).reply_delays[pb::Reserve::ID] = 5s;
+  for (const Handle* handle : {&recalled, &other}) {
+    ASSERT_THAT(run_task(write_bytes(*handle, 0, generate_bytes(kStripeUnit))), is_ok());
+    simulator.run_for(1s);
+  }
+  auto recall = metadata.send_recall(recalled.layout_id, kWholeFile);
+  simulator.run_for(100ms);
+  const auto requests = get_server(1).get_requests<pb::Reserve>();
+  ASSERT_EQ(requests.size(), 3);
+  EXPECT_TRUE(requests[2].is_urgent());
+  EXPECT_EQ(requests[2].reservation_id(), requests[0].reservation_id());
+}
+
 TEST_F(WriteTest, LargeBatchWaitsForItsReservationAndReleasesItIfAbandoned) {
   const Handle handle = open_file(connect_session(), true);
   get_server(1).node.set_paused(true);

@@ -70,6 +70,20 @@ TEST_F(ReservationTest, UrgentAndThenSmallReservationsGoFirst) {
   EXPECT_TRUE(small_grant.is_ready());
 }
 
+TEST_F(ReservationTest, UrgentReservationsDoNotOvertakeAnotherJob) {
+  for (uint64_t id = kInitialGrantCount + 1; id <= grants_.size(); ++id) {
+    std::ignore = reserve_bytes(id, 0, /*is_urgent=*/true);
+  }
+  pb::Reserve::Request request;
+  request.set_reservation_id(100);
+  request.set_byte_count(kMiB);
+  request.mutable_share()->set_id(7);
+  const Grant other_grant = start_call<pb::Reserve>(0, request);
+  std::ignore = reserve_bytes(1, 0);
+  EXPECT_EQ(count_replies(5ms), kInitialGrantCount);
+  EXPECT_TRUE(other_grant.is_ready());
+}
+
 TEST_F(ReservationTest, GrantCountsTheBytesByWhichRecentWritesHaveGrown) {
   for (uint64_t id = grants_.size(); id > 0; --id) std::ignore = reserve_bytes(id, 0);
   for (uint64_t id = 100; id < 132; ++id) {
