@@ -59,6 +59,7 @@ Channel::Channel(Runtime& runtime, std::unique_ptr<Connection> connection, Dispa
 void Channel::close() {
   final_send_progress_ = get_send_progress();
   connection_.reset();
+  keepalive_timer_.reset();
   for (auto& [call_id, call] : std::exchange(pending_calls_, {}))
     call.on_reply(tl::unexpected(close_reason_));
 }
@@ -93,7 +94,20 @@ void Channel::send_request(uint16_t method, const google::protobuf::MessageLite&
                                       peer_.address, convert_to_seconds(timeout)));
   });
   pending_calls_.emplace(call_id, PendingCall{std::move(on_reply), std::move(timer)});
+  if (!keepalive_timer_) schedule_keepalive(keepalive_interval_);
   connection_->send(std::move(frame));
+}
+
+void Channel::schedule_keepalive(Duration delay) {
+  keepalive_timer_.emplace(runtime_, delay, [this] { send_keepalive(); });
+}
+
+void Channel::send_keepalive() {
+  if (pending_calls_.empty()) return keepalive_timer_.reset();
+  const Duration silence = runtime_.get_time() - last_receive_time_;
+  if (silence < keepalive_interval_) return schedule_keepalive(keepalive_interval_ - silence);
+  connection_->send({FrameKind::kRequest, kKeepaliveMethod, kNotificationCallId});
+  schedule_keepalive(keepalive_interval_);
 }
 
 Frame Channel::encode_reply(uint64_t call_id, const google::protobuf::MessageLite& reply,

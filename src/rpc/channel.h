@@ -140,6 +140,11 @@ class Channel : public std::enable_shared_from_this<Channel> {
         {FrameKind::kRequest, M::ID, kNotificationCallId, request.SerializeAsString()});
   }
 
+  // A machine that has lost power closes no connection, and after its reboot resets only those that
+  // send. So the channel sends an empty notification whenever calls have waited `interval` without
+  // any frame.
+  void set_keepalive_interval(Duration interval) { keepalive_interval_ = interval; }
+
   // Fails pending calls with kDisconnected. Does not invoke the close callback.
   void close();
   [[nodiscard]] bool is_open() const { return connection_ != nullptr; }
@@ -171,6 +176,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   friend class Dispatcher;
   friend struct PendingReply;
   static constexpr uint64_t kNotificationCallId = 0;
+  static constexpr uint16_t kKeepaliveMethod = 0;  // It has no handler.
   using ReplyCallback = absl::AnyInvocable<void(Result<Frame>)>;
   struct PendingCall {
     ReplyCallback on_reply;
@@ -196,6 +202,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   static Frame encode_error(uint64_t call_id, const Error& error);
   void send_reply(Frame frame);
   void send_error(uint64_t call_id, const Error& error);
+  void schedule_keepalive(Duration delay);
+  void send_keepalive();
   void receive_frame(Frame frame);
   void dispatch_request(Frame frame);
   void complete_call(uint64_t call_id, Result<Frame> result);
@@ -216,6 +224,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   std::shared_ptr<LocalTime> next_departure_time_;
   uint64_t owner_id_ = 0;
   SendProgress final_send_progress_;
+  Duration keepalive_interval_ = 3s;
+  std::optional<Timer> keepalive_timer_;
 };
 
 template <typename M>

@@ -20,6 +20,9 @@ constexpr Duration kExemptionInterval = 1min;
 // A read channel that has missed a PING, and is silent for this long, may be in TCP's
 // retransmission backoff.
 constexpr Duration kReadChannelPingTimeout = 3s;
+// All clients wait for a busy server, whose link their keepalives would share. The LinkMonitor
+// usually finds a reboot sooner.
+constexpr Duration kWriteKeepaliveInterval = 10s;
 constexpr Duration kUnreachableAfter = 2s;
 // Failures that are further apart than this are unrelated.
 constexpr Duration kFailureMemory = 5s;
@@ -95,6 +98,7 @@ Task<Result<rpc::Response<M>>> DataServerLink::call(rpc::ChannelPointer& channel
   if (!channel || !channel->is_open()) {
     earlier_congestion_time_ = get_congestion_time();
     channel = rpc::Channel::create(runtime_, network_.connect(address_), nullptr);
+    if (&channel == &write_channel_) channel->set_keepalive_interval(kWriteKeepaliveInterval);
   }
   const rpc::ChannelPointer used_channel = channel;
   auto response =
@@ -279,7 +283,8 @@ void DataServerLink::ping_write_channel() {
 }
 
 Task<> DataServerLink::run_write_channel_ping() {
-  std::ignore = co_await call<pb::Ping>(write_channel_, {}, kCallTimeout);
+  const auto response = co_await call<pb::Ping>(write_channel_, {}, kCallTimeout);
+  if (has_error(response, ErrorCode::kDisconnected)) monitor_.handle_reset();
 }
 
 void DataServerLink::mark_unreachable(std::string_view answered_calls) {

@@ -39,6 +39,14 @@ void LinkMonitor::start_monitoring() {
   if (monitor_scope_.get_task_count() == 0) monitor_scope_.spawn(monitor_links());
 }
 
+void LinkMonitor::handle_reset() {
+  if (runtime_.get_time() < next_mass_ping_time_) return;
+  next_mass_ping_time_ = runtime_.get_time() + kMinMassProbeInterval;
+  for (auto& [server_id, link] : links_) {
+    if (link.get_silence_start()) link.ping_write_channel();
+  }
+}
+
 std::set<ServerId> LinkMonitor::claim_suspicions(FileId file_id) {
   return reported_file_ids_.insert(file_id).second ? suspected_server_ids_ : std::set<ServerId>();
 }

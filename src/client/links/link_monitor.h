@@ -45,6 +45,9 @@ class LinkMonitor {
   void set_cluster_client_count(uint32_t count) { cluster_client_count_ = count; }
   // Call it before a call on a write channel.
   void start_monitoring();
+  // A PING has found a write channel dead. Machines often lose power together, so the other silent
+  // write channels get one too.
+  void handle_reset();
 
   // Returns when a server has missed a PING, unless so many have that the client's own network is
   // the likely cause.
@@ -91,6 +94,7 @@ class LinkMonitor {
   std::set<FileId> reported_file_ids_;
   Condition suspicion_raised_;
   LocalTime next_mass_probe_time_ = LocalTime::min();
+  LocalTime next_mass_ping_time_ = LocalTime::min();
   std::map<std::optional<uint32_t>, Sample> samples_;  // By domain index.
   Condition sample_changed_;
   TaskScope sample_scope_;

@@ -215,7 +215,7 @@ void LeaseService::check_silent_clients() {
     if (client.identity.is_expired()) {
       remove_client(client_id);
     } else if (is_overdue) {
-      const std::string& request = timers_.get_conflicting_request(client_id);
+      const std::string_view request = timers_.get_conflicting_request(client_id);
       spdlog::info("the lease of {} has expired: {}", describe_client(client),
                    request.empty() ? "eviction_timeout has passed"
                                    : fmt::format("{} has waited one lease for it", request));

@@ -110,6 +110,11 @@ bool LeaseTimers::is_overdue(ClientId client_id) const {
   return get_counted_time() > timers.end_time || !timers.conflicting_request.empty();
 }
 
+std::string_view LeaseTimers::get_conflicting_request(ClientId client_id) const {
+  const Timers* timers = find_value(timers_, client_id);
+  return timers != nullptr ? timers->conflicting_request : std::string_view();
+}
+
 ClusterTime get_abort_time(const Term& term, const Client& client) {
   return client.is_silent() ? client.identity.silence_time() : term.get_time();
 }

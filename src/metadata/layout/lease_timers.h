@@ -57,10 +57,8 @@ class LeaseTimers {
   [[nodiscard]] std::vector<ClientId> list_silent_clients() const;
   // True if the lease, or the retention after it, is due to end.
   [[nodiscard]] bool is_overdue(ClientId client_id) const;
-  // From end_lease_early(); empty if the client has renewed since.
-  [[nodiscard]] const std::string& get_conflicting_request(ClientId client_id) const {
-    return timers_.at(client_id).conflicting_request;
-  }
+  // From end_lease_early(), until the lease ends or the client renews; else empty.
+  [[nodiscard]] std::string_view get_conflicting_request(ClientId client_id) const;
 
  private:
   struct Clock {

@@ -54,6 +54,7 @@ Recalls::RecallPointer Recalls::start_recall(const Layout& layout, const RecallS
   }
   auto recall = std::make_shared<Recall>(
       Recall{.layout_id = layout.id,
+             .client_id = layout.client_id,
              .scope = scope,
              .seqid = get_seqid(layout, term_.state.files.at(layout.file_id)),
              .deadline = timers_.make_deadline()});
@@ -91,6 +92,10 @@ Task<bool> Recalls::wait_until_finished(std::vector<RecallPointer> recalls, Requ
     while (!recall->is_finished) {
       if (wait->has_given_up) co_return false;
       co_await finished_.wait(recall->layout_id);
+    }
+    // The program must not find the holder's locks next.
+    while (recall->has_revoked && !timers_.get_conflicting_request(recall->client_id).empty()) {
+      co_await sleep_for(term_.runtime, kDeadlineSlack);
     }
   }
   co_return true;
@@ -188,14 +193,13 @@ void Recalls::extend_deadlines(LayoutId layout_id) {
 }
 
 std::shared_ptr<RecallWait> Recalls::update_waits(Recall& recall) {
-  const ClientId holder_id = term_.state.layouts.at(recall.layout_id).client_id;
   std::erase_if(recall.waits, [](const auto& wait) { return wait.expired(); });
   std::shared_ptr<RecallWait> first_wait;
   for (const auto& reference : recall.waits) {
     const std::shared_ptr<RecallWait> wait = reference.lock();
     if (wait->has_given_up) {
       finished_.notify_key(recall.layout_id);
-    } else if (wait->requester && !wait->requester(holder_id)) {
+    } else if (wait->requester && !wait->requester(recall.client_id)) {
       wait->deadline = timers_.make_deadline();
       if (wait->on_absence) wait->on_absence();
     } else if (!first_wait || wait->deadline < first_wait->deadline) {
@@ -222,8 +226,7 @@ Task<> Recalls::enforce_deadline(std::shared_ptr<Recall> recall) {
     if (!wait->requester) {
       wait->has_given_up = true;
       update_waits(*recall);
-    } else if (const auto request =
-                   wait->requester(term_.state.layouts.at(recall->layout_id).client_id)) {
+    } else if (const auto request = wait->requester(recall->client_id)) {
       wait.reset();
       co_return co_await revoke_layout(*recall, *request);
     }

@@ -30,6 +30,7 @@ struct RecallWait {
 
 struct Recall {
   LayoutId layout_id = 0;
+  ClientId client_id = 0;
   RecallScope scope;
   uint64_t seqid = 0;
   int64_t deadline = 0;  // In the counted time of LeaseTimers. It never decreases.

@@ -59,6 +59,18 @@ TEST_F(EarlyEvictionScenario, LaterRequesterWaitsItsOwnLease) {
   EXPECT_THAT(run_task(std::move(open), 2s), is_ok());
 }
 
+TEST_F(EarlyEvictionScenario, LocksOfTheHolderEndBeforeTheRequestThatEvictsIt) {
+  pb::FileLock lock;
+  lock.set_type(pb::LOCK_TYPE_EXCLUSIVE);
+  lock.set_is_flock(true);
+  Client& holder = add_holder();
+  ASSERT_THAT(run_task(holder.file->get_file().set_lock(lock, /*wait=*/false, {})), is_ok());
+  set_blocked_from_metadata_servers(holder.machine, true);
+  Client& requester = connect_client();
+  ASSERT_THAT(run_task(open_file(requester)), is_ok());
+  EXPECT_THAT(run_task(requester.file->get_file().set_lock(lock, /*wait=*/false, {})), is_ok());
+}
+
 TEST_F(EarlyEvictionScenario, ServerThatHearsNoClientEvictsNobody) {
   Client& holder = add_unreachable_holder();
   Client& requester = connect_client();

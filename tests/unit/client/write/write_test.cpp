@@ -211,16 +211,17 @@ TEST_F(WriteTest, RecallExpeditesNoReservationOfAnotherLayout) {
   const Handle other = open_file(session, true);
   ASSERT_NE(recalled.layout_id, other.layout_id);
   get_server(1).reply_delays[pb::Reserve::ID] = 5s;
-  for (const Handle* handle : {&recalled, &other}) {
-    ASSERT_THAT(run_task(write_bytes(*handle, 0, generate_bytes(kStripeUnit))), is_ok());
-    simulator.run_for(1s);
-  }
+  const std::string bytes = generate_bytes(kStripeCount * kLargeWriteCost);
+  ASSERT_THAT(run_task(write_bytes(recalled, 0, bytes)), is_ok());
+  simulator.run_for(1s);
+  const size_t recalled_count = get_server(1).get_requests<pb::Reserve>().size();
+  ASSERT_THAT(run_task(write_bytes(other, 0, bytes)), is_ok());
+  simulator.run_for(1s);
+  ASSERT_GT(get_server(1).get_requests<pb::Reserve>().size(), recalled_count);
   auto recall = metadata.send_recall(recalled.layout_id, kWholeFile);
   simulator.run_for(100ms);
   const auto requests = get_server(1).get_requests<pb::Reserve>();
-  ASSERT_EQ(requests.size(), 3);
-  EXPECT_TRUE(requests[2].is_urgent());
-  EXPECT_EQ(requests[2].reservation_id(), requests[0].reservation_id());
+  EXPECT_EQ(std::ranges::count_if(requests, &pb::Reserve::Request::is_urgent), recalled_count);
 }
 
 TEST_F(WriteTest, LargeBatchWaitsForItsReservationAndReleasesItIfAbandoned) {
