@@ -34,6 +34,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [loss-rules](loss-rules.md) | A loss has the time of its write call; `require_complete` checks each read; idle layouts; a model of the rules | The comparison with the model fails on 0.3.0 |
 | [two-loss-states](two-loss-states.md) | Two states with exact rules; replicas record lost writes and verify rewrites; a rank is known by its environment | None of 24 jobs of three MPI libraries replaced its checkpoint at a quota or on a full cluster |
 | [eviction-timeout](eviction-timeout.md) | Tickets expire after a lease; the lease ends after 120 s or on a conflict | A stall of 100 s costs no write or lock, where 13 s had |
+| [early-evictions](early-evictions.md) | Only a request that still waits ends a lease early; renewals overtake a backlog | 2,000 clients on a server at 8 to 22% of its speed lose no lease, where up to 1,647 had |
 | [hard-mount](hard-mount.md) | The calls of a mount wait through an outage, and log the reason | No timeout loses the writes of a program that ignores errors |
 | [space-grants](space-grants.md) | The metadata server grants space per layout and stripe | A full cluster fails `write` within 0.8 s, where only `close` had failed; no added request on a cluster with room |
 
@@ -220,8 +221,17 @@ Open:
 
 Fixed; an entry names any part that remains:
 
+- [Calls waited for up to two minutes for servers that had rebooted](bugs/calls-wait-for-rebooted-server.md)
+- [A write got ENOSPC while its file was leaving two full disks](bugs/enospc-while-leaving-full-disks.md)
+- [Leases and layouts ended although no request waited for them](bugs/eviction-without-a-waiting-request.md)
 - [A hung disk stopped all reads and writes of its server, also after its replacement](bugs/hung-disk-holds-shared-budgets.md)
 - [Reads hid hung writes, `ENODATA` failed no disk, and `EMFILE` failed all of them](bugs/disk-faults-misjudged.md)
+- [The loss of the largest rack stopped grace, evictions and marks](bugs/largest-rack-stops-lease-timers.md)
+- [A requeued HDF5 job failed on the lock of its dead predecessor](bugs/locks-outlive-revocation.md)
+- [A slow metadata server evicted healthy clients, and was deposed](bugs/overload-evicts-clients.md)
+- [After a failover, one late client filled an empty cluster or quota](bugs/presumed-grants-fill-cluster.md)
+- [A recall behind a migration revoked a healthy writer](bugs/recall-behind-migration.md)
+- [A recall waited for other files, and stopped other jobs](bugs/recall-waits-for-other-files.md)
 - [Calls that waited for one server stopped the whole mount](bugs/waiting-calls-hold-client-limits.md)
 - [All locks above 4 EiB were one lock](bugs/locks-beyond-the-largest-file.md)
 - [Killing a job created a replica on every stripe of its files](bugs/aborts-create-replicas.md)
