@@ -285,7 +285,7 @@ def test_replica_with_only_an_abort_record_replaces_no_data(start_cluster: Start
     for node in late_nodes:
         cluster.run_command("drain", node)
     file = cluster.start_client().open_file("/file", "w")
-    file.write(0, b"aborted")
+    file.write(2 * MIB, b"aborted" * MIB)  # A stripe without batches gets no abort record.
     file.abort()
     wait_until(lambda: cluster.run_json_command("layout", "/file")["stripes"][2]["version"] == 1,
                "the absent stripe has the abort record")
