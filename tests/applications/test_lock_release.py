@@ -159,3 +159,35 @@ def test_lock_of_a_killed_process_outlasts_its_commits_to_other_files(start_clus
             for node in cluster.list_nodes("ds"):
                 os.kill(cluster.get_pid(node), signal.SIGCONT)
         assert read_result(waiter) == "ok"
+
+
+@pytest.mark.parametrize("ending", ["second_descriptor", "exec", "killed_child"])
+def test_lock_outlasts_commits_after_other_ends_of_the_writer(start_cluster, ending):
+    cluster = start_cluster(metadata_servers=1, data_servers=2)
+    directory, other_directory = cluster.mount().path, cluster.mount().path
+    open_lock = f"descriptor = os.open('{directory}/lock', os.O_RDWR)"
+    open_state = f"state = os.open('{directory}/state', os.O_WRONLY); os.lseek(state, 3, 0)"
+    write_and_kill = "os.write(state, b'new'); os.kill(os.getpid(), 9)"
+    setup, last_line = {
+        "second_descriptor": ([open_state, open_lock], write_and_kill),
+        "exec": ([open_state], "os.write(state, b'new'); os.execlp('true', 'true')"),
+        "killed_child": (
+            ["child = subprocess.Popen([sys.executable, '-c', "
+             f"\"import os; {open_state}; print(flush=True); input(); "
+             f"{write_and_kill}\"], stdin=-1, stdout=-1)", "child.stdout.readline()"],
+            "child.communicate(b'\\n'); os.close(descriptor)")}[ending]
+    (directory / "state").write_bytes(b"old")
+    with start_interpreter(directory / "lock") as holder, \
+            start_interpreter(other_directory / "lock") as waiter:
+        execute_successfully(holder, *setup, LOCK_CALLS["posix"])
+        send_line(waiter, "fcntl.lockf(descriptor, fcntl.LOCK_EX); "
+                  f"assert os.stat('{other_directory}/state').st_size == 6")
+        for node in cluster.list_nodes("ds"):
+            cluster.pause_node(node)
+        try:
+            send_line(holder, last_line)
+            time.sleep(2)
+        finally:
+            for node in cluster.list_nodes("ds"):
+                os.kill(cluster.get_pid(node), signal.SIGCONT)
+        assert read_result(waiter) == "ok"

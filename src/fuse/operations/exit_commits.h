@@ -6,8 +6,9 @@
 
 namespace leasefs::fuse {
 
-// Call it for a FLUSH, before the locks are released. If `handle` has any and the caller may be
-// exiting, returns once the process's writes through other handles are committed or lost.
+// Call it for a FLUSH, before the locks are released. If it may release any, returns once the
+// process's writes through other handles are committed or lost. An execve() is not detectable, so
+// this applies to every close.
 void commit_writes_of_lock_holder(const Request& request, FuseHandle& handle);
 
 }  // namespace leasefs::fuse

@@ -121,6 +121,19 @@ void DescriptorHolders::record_close(pid_t thread_id, FileIdentity file, bool al
   }
 }
 
+void DescriptorHolders::add_closer(pid_t thread_id, bool is_killed) {
+  const std::vector<pid_t> ancestry = is_killed ? list_ancestry(thread_id) : std::vector<pid_t>();
+  const MutexLock lock(mutex_);
+  closing_thread_id_ = thread_id;
+  killed_closer_ids_.insert(ancestry.begin(), ancestry.end());
+}
+
+bool DescriptorHolders::has_closer(pid_t process_id) const {
+  const MutexLock lock(mutex_);
+  return killed_closer_ids_.contains(process_id) ||
+         is_thread_of_process(closing_thread_id_, process_id);
+}
+
 bool DescriptorHolders::is_empty() const {
   const MutexLock lock(mutex_);
   return process_ids_.empty() && !has_mapping_holder_;
