@@ -28,6 +28,8 @@ struct RunKind {
   // The disks are so small that writes wait for space grants or fail. They grow only once every
   // call has returned and every file has been read, and are full again when the files are removed.
   bool has_small_disks = false;
+  // If not 0, the limit of the metadata during the faults, so that its admission refuses requests.
+  uint64_t metadata_limit_bytes = 0;
 };
 
 ClusterOptions draw_cluster_options(Simulator& simulator, RunKind kind, uint64_t seed) {
@@ -134,6 +136,7 @@ class RandomRun {
         workload_(simulator_, recorder_, cluster_.get_report(),
                   draw_workload_options(random_, kind_, cluster_.get_options())) {
     kind_.has_small_disks = !kind_.is_tolerable && seed % 5 == 2;
+    if (!kind_.is_tolerable && seed % 10 == 3) kind_.metadata_limit_bytes = kKiB << (seed / 10 % 3);
     const bool are_clients_mounts = seed % 3 == 0;
     cluster_.get_session_options().waits_through_outages = are_clients_mounts;
     cluster_.get_session_options().commits_by_age = are_clients_mounts;
@@ -195,6 +198,9 @@ class RandomRun {
     RETURN_IF_ERROR(cluster_.wait_until_healthy(kRecoveryTimeout));
     draw_latencies(cluster_, random_, kind_.is_tolerable);
     if (kind_.has_small_disks) draw_disk_capacities();
+    if (kind_.metadata_limit_bytes != 0) {
+      cluster_.get_store().get_options().usage.capacity_bytes = 4 * kind_.metadata_limit_bytes;
+    }
     for (uint64_t count = random_.draw_integer(1, 5); count > 0; --count) {
       cluster_.add_client(std::bind_front(&Workload::run_application, &workload_));
     }

@@ -16,7 +16,8 @@ constexpr int kNamespaceThinkTimeFactor = 3;
 bool is_caused_by_faults(ErrorCode code) {
   return code == ErrorCode::kIo || code == ErrorCode::kDataLost || code == ErrorCode::kTimeout ||
          code == ErrorCode::kExpired || code == ErrorCode::kNoSpace ||
-         code == ErrorCode::kStaleFile || code == ErrorCode::kBadStateid;
+         code == ErrorCode::kStaleFile || code == ErrorCode::kBadStateid ||
+         code == ErrorCode::kTooManyLocks;
 }
 
 bool needs_writable_handle(FileOperation operation) {

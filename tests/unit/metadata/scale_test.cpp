@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "protocol/trash.pb.h"
 #include "unit/metadata/cluster_fixture.h"
 
 namespace leasefs::metadata {
@@ -264,6 +265,37 @@ TEST_P(ScaleTest, ListingAndDrainCoverEveryFileWithData) {
   for (int index = 0; index < file_count; index += file_count / 100) {
     ASSERT_EQ(count_replicas(fmt::format("/{}", index), server, pb::REPLICA_IN_SYNC), 0);
   }
+}
+
+TEST_P(ScaleTest, KilledJobAndItsRemovalCreateNoReplicas) {
+  pb::SetTrashRetention::Request retention;
+  *retention.mutable_location() = make_location("/");
+  retention.set_retention_ns(Duration(60s).count());
+  ASSERT_TRUE(operator_->call<pb::SetTrashRetention>(retention));
+  add_writers();
+  const int file_count = GetParam().idle_file_count;
+  measure_step("opens", [&] {
+    for (int index = 0; index < file_count; ++index)
+      writers_[index % writers_.size()]->open_file(fmt::format("/{}", index));
+  });
+  measure_step("kill", [&] {
+    for (ScriptedClient* writer : writers_) writer->node.set_paused(true);
+    simulator_.run_for(2 * options_.lease + 10s);
+  });
+  EXPECT_EQ(get_status().layout_count(), 0);
+  for (const FakeDataServer& server : data_servers_) {
+    for (const auto& [file_id, replicas] : server.files) {
+      for (const auto& [stripe, replica] : replicas) ASSERT_EQ(replica.update.version(), 0);
+    }
+  }
+  measure_step("removal", [&] {
+    for (int index = 0; index < file_count; ++index)
+      ASSERT_TRUE(operator_->remove_path(fmt::format("/{}", index)));
+  });
+  measure_step("expiry of the trash", [&] { simulator_.run_for(3min); });
+  pb::ListTrash::Request listing;
+  listing.mutable_selection()->set_path("/");
+  EXPECT_EQ(get_value(operator_->call<pb::ListTrash>(listing)).entries_size(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Small, ScaleTest, testing::Values(Scale{400, 50, 4, 2000}));
