@@ -26,6 +26,14 @@ Under its alarm etcd accepts no write, and no entry can be deleted before a snap
 
 A member's database file can thus reach 24 GiB with the default, but only in those cases.
 
+## Messages that grow with the state
+
+| Message | Bound |
+| --- | --- |
+| APPLYFENCES | Pages of 128 KiB. One message with all fences had to succeed within 1 s, or it was repeated until they expired. |
+| A heartbeat's reply | 1 MiB of fences. With more it has none, and no `serve_until`, which must not reach a server before them. |
+| DESCRIBELAYOUT | Pages of 256 KiB of holders, and none for `fsck`. |
+
 ## Abort records
 
 | Option | Result |

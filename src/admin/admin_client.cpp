@@ -44,7 +44,17 @@ Result<pb::GetStatus::Reply> AdminClient::get_status(bool list_clients) {
 }
 
 Result<pb::DescribeLayout::Reply> AdminClient::describe_layout(pb::Location location) {
-  return call_as_user<pb::DescribeLayout>(std::move(location));
+  pb::DescribeLayout::Request request;
+  *request.mutable_location() = std::move(location);
+  ASSIGN_OR_RETURN(auto layout, call_with_credentials<pb::DescribeLayout>(request));
+  while (layout.has_more_holders() && !layout.holders().empty()) {
+    request.set_first_layout_id(layout.holders().rbegin()->layout_id() + 1);
+    ASSIGN_OR_RETURN(const auto page, call_with_credentials<pb::DescribeLayout>(request));
+    if (page.attributes().file_id() != layout.attributes().file_id()) break;
+    layout.mutable_holders()->MergeFrom(page.holders());
+    layout.set_has_more_holders(page.has_more_holders());
+  }
+  return layout;
 }
 
 std::vector<Result<pb::DescribeLayout::Reply>> AdminClient::describe_layouts(
@@ -68,6 +78,7 @@ Task<Status> AdminClient::fetch_layout(FileId file_id, Result<pb::DescribeLayout
   pb::DescribeLayout::Request request;
   *request.mutable_context()->mutable_credentials() = options.credentials;
   request.mutable_location()->set_base_id(file_id);
+  request.set_omit_holders(true);
   result = co_await link_->call<pb::DescribeLayout>(std::move(request), options.operation_timeout);
   co_return {};
 }

@@ -104,15 +104,9 @@ Result<std::string> InspectionAttributes::read_layout_page(const Caller& caller,
   if (!absl::SimpleAtoi(cursor, &first_layout_id)) return make_cursor_error(cursor);
   pb::DescribeLayout::Request request;
   *request.mutable_location() = location;
+  request.set_first_layout_id(first_layout_id);
   ASSIGN_OR_RETURN(auto page, status_.describe_layout(caller, request));
-  auto& holders = *page.mutable_holders();
-  std::sort(
-      holders.pointer_begin(), holders.pointer_end(),
-      [](const auto* left, const auto* right) { return left->layout_id() < right->layout_id(); });
-  holders.erase(holders.begin(), std::ranges::find_if(holders, [&](const auto& holder) {
-                  return holder.layout_id() >= first_layout_id;
-                }));
-  limit_page_size(page, holders);
+  if (limit_page_size(page, *page.mutable_holders())) page.set_has_more_holders(true);
   return page.SerializeAsString();
 }
 

@@ -295,14 +295,23 @@ Result<pb::DescribeLayout::Reply> StatusService::describe_layout(
   *reply.mutable_view() = encode_view(*file);
   reply.set_mirror_count(file->get_replica_count());
   reply.set_problem(describe_file_problem(state, *file));
+  if (request.omit_holders()) return reply;
   std::vector<const Layout*> layouts = state.prefetch_layouts(file->layout_ids);
   std::ranges::copy(term_.soft_layouts.list_file_layouts(file->id), std::back_inserter(layouts));
+  std::erase_if(layouts,
+                [&](const Layout* layout) { return layout->id < request.first_layout_id(); });
+  std::ranges::sort(layouts, {}, &Layout::id);
+  const uint64_t max_bytes = term_.runtime.get_size_limit({"holder_page_bytes", 256 * kKiB});
+  uint64_t byte_count = 0;
   for (const Layout* layout : layouts) {
+    reply.set_has_more_holders(byte_count >= max_bytes);
+    if (reply.has_more_holders()) break;
     pb::LayoutHolder& holder = *reply.add_holders();
     holder.set_client_id(layout->client_id);
     holder.set_client_name(state.clients.at(layout->client_id).identity.name());
     holder.set_layout_id(layout->id);
     layout->segments.encode_segments(*holder.mutable_segments());
+    byte_count += holder.ByteSizeLong();
   }
   return reply;
 }

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kFenceExpiryCheckInterval = 100ms;
 constexpr Duration kDeliveryTimeout = 1s;
 constexpr Duration kFenceRetryDelay = 50ms;
+constexpr SizeLimit kDeliveryBytes{"fence_delivery_bytes", 128 * kKiB};
+constexpr SizeLimit kHeartbeatBytes{"heartbeat_fence_bytes", kMiB, 256};
 
 bool is_server_fence(const stored::Fence& fence) {
   return fence.file_id() == 0 && fence.client_id() == 0;
@@ -36,7 +38,17 @@ void Fences::restart_delivery(ServerId server_id) {
   start_delivery(server_id);
 }
 
-void Fences::encode_pending_fences(ServerId server_id, Messages& messages) const {
+void Fences::add_pending_fences(ServerId server_id, pb::Heartbeat::Reply& reply) const {
+  if (encode_pending_fences(server_id, kHeartbeatBytes, *reply.mutable_fences()) < get_last_id()) {
+    reply.clear_fences();
+    reply.clear_serve_until();
+  }
+}
+
+uint64_t Fences::encode_pending_fences(ServerId server_id, const SizeLimit& max_bytes,
+                                       Messages& messages) const {
+  const uint64_t max_byte_count = term_.runtime.get_size_limit(max_bytes);
+  uint64_t byte_count = 0;
   const auto& fences = term_.state.fences;
   auto fence = std::ranges::upper_bound(fences, deliveries_[server_id - 1].acknowledged_id, {},
                                         &stored::Fence::fence_id);
@@ -48,7 +60,10 @@ void Fences::encode_pending_fences(ServerId server_id, Messages& messages) const
     *message.mutable_stripes() = fence->stripes();
     message.set_client_id(fence->client_id());
     message.set_retention_ns((retention + get_max_drift(retention)).count());
+    byte_count += message.ByteSizeLong();
+    if (byte_count >= max_byte_count) return fence->fence_id();
   }
+  return get_last_id();
 }
 
 uint64_t Fences::fence_file(FileId file_id) {
@@ -99,9 +114,9 @@ void Fences::start_delivery(ServerId server_id) {
 Task<> Fences::deliver_fences(ServerId server_id, rpc::ChannelPointer channel) {
   Delivery& delivery = deliveries_[server_id - 1];
   while (channel->is_open() && delivery.acknowledged_id < get_last_id()) {
-    const uint64_t last_id = get_last_id();
     pb::ApplyFences::Request request;
-    encode_pending_fences(server_id, *request.mutable_fences());
+    const uint64_t last_id =
+        encode_pending_fences(server_id, kDeliveryBytes, *request.mutable_fences());
     co_await term_.wait_until_durable();
     const auto response = co_await channel->call<pb::ApplyFences>(request, kDeliveryTimeout);
     if (response && channel->is_open()) {

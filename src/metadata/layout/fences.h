@@ -7,14 +7,13 @@ namespace leasefs::metadata {
 
 class Fences {
  public:
-  using Messages = google::protobuf::RepeatedPtrField<pb::Fence>;
-
   Fences(Term& term, const DataServers& servers);
 
   // Sends every fence again, because the server may have restarted.
   void restart_delivery(ServerId server_id);
-  // Adds the fences that the server has not acknowledged.
-  void encode_pending_fences(ServerId server_id, Messages& messages) const;
+  // Adds the fences that the server has not acknowledged to `reply`. If they exceed the size limit,
+  // it removes serve_until instead, which must not reach the server before them.
+  void add_pending_fences(ServerId server_id, pb::Heartbeat::Reply& reply) const;
 
   // Advances the epoch of the file, which may be deleted, and returns the id of the fence for its
   // earlier tickets.
@@ -29,12 +28,18 @@ class Fences {
   Task<> wait_for_eviction(ClientId client_id);
 
  private:
+  using Messages = google::protobuf::RepeatedPtrField<pb::Fence>;
+
   struct Delivery {
     uint64_t acknowledged_id = 0;
     const rpc::Channel* sending_channel = nullptr;
   };
 
   [[nodiscard]] uint64_t get_last_id() const;
+  // Adds unacknowledged fences until `max_bytes` is reached. Returns the id up to which `messages`
+  // has all of them.
+  uint64_t encode_pending_fences(ServerId server_id, const SizeLimit& max_bytes,
+                                 Messages& messages) const;
   void start_delivery(ServerId server_id);
   Task<> deliver_fences(ServerId server_id, rpc::ChannelPointer channel);
   void update_completion();

@@ -115,9 +115,11 @@ Status LayoutService::check_open(const Caller& caller, const pb::Open::Request& 
     return make_error(ErrorCode::kInvalidArgument, "OPEN with write={} cannot grant {}",
                       request.write(), pb::Iomode_Name(request.iomode()));
   }
-  if (count_layouts(term_, term_.state.clients.at(caller.client_id)) >= kMaxLayoutCount) {
+  // A reopen serves an existing descriptor, which may have to record its lost writes.
+  const size_t max_count = kMaxLayoutCount * (request.previous_ticket().empty() ? 1 : 2);
+  if (count_layouts(term_, term_.state.clients.at(caller.client_id)) >= max_count) {
     return make_error(ErrorCode::kLimitExceeded, "client {} has {} open files", caller.client_id,
-                      kMaxLayoutCount);
+                      max_count);
   }
   return {};
 }

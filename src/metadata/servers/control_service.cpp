@@ -131,7 +131,7 @@ Result<pb::Heartbeat::Reply> ControlService::process_heartbeat(const Caller& cal
   pb::Heartbeat::Reply reply;
   reply.set_term(term_.number);
   reply.set_serve_until(servers_.record_heartbeat(server_id, request));
-  fences_.encode_pending_fences(server_id, *reply.mutable_fences());
+  fences_.add_pending_fences(server_id, reply);
   reply.set_listing_page_size(kListedFilesPerRound / servers_.get_servers().size());
   reply.set_scrub_id(term_.state.settings.scrub_id());
   reply.set_copy_bytes_per_second(term_.state.settings.copy_bytes_per_second());

@@ -62,8 +62,10 @@ Task<Status> FakeDataServer::register_server(rpc::ChannelPointer channel) {
 
 // A real server sends two heartbeats for every five of this one.
 Task<> FakeDataServer::receive_reply(Future<Result<rpc::Response<pb::Heartbeat>>> call) {
-  if (const auto response = co_await call)
-    listing_page_size_ = response->reply.listing_page_size() * 2 / 5;
+  auto response = co_await call;
+  if (!response) co_return;
+  heartbeat_reply = std::move(response->reply);
+  listing_page_size_ = heartbeat_reply.listing_page_size() * 2 / 5;
 }
 
 Task<> FakeDataServer::send_heartbeats() {
@@ -91,6 +93,7 @@ Task<> FakeDataServer::send_heartbeats() {
 Task<Result<rpc::Response<pb::ApplyFences>>> FakeDataServer::apply_fences(
     rpc::Call<pb::ApplyFences> call) {
   if (!acknowledges_fences) co_return make_error(ErrorCode::kRetryLater, "I/O is still running");
+  if (!call.request.fences().empty()) ++fence_message_count;
   fences.insert(fences.end(), call.request.fences().begin(), call.request.fences().end());
   co_return pb::ApplyFences::Reply();
 }

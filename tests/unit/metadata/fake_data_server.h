@@ -47,6 +47,8 @@ class FakeDataServer {
   // What the metadata server has sent.
   std::map<FileId, std::map<uint32_t, Replica>> files;
   std::vector<pb::Fence> fences;
+  size_t fence_message_count = 0;
+  pb::Heartbeat::Reply heartbeat_reply;  // The last one.
   std::vector<FileId> deleted_file_ids;
   size_t update_count = 0;
   size_t file_update_count = 0;
