@@ -59,6 +59,7 @@ Task<> ViewLeases::hold_view(FileId file_id, ClientId client_id, Duration durati
     co_await revoked_.wait(file_id);
     co_await sleep_for(term_.runtime, 0s);  // The changes that have waited go first.
   }
+  holders_[file_id].includes_hold = true;
   add_holder(file_id, client_id, std::min(duration, kMaxHoldDuration));
 }
 
@@ -110,6 +111,8 @@ void ViewLeases::add_holder(FileId file_id, ClientId client_id, Duration duratio
 Task<> ViewLeases::revoke_lease(FileId file_id, ClientId client_id) {
   pb::RevokeView::Request request;
   request.set_file_id(file_id);
+  // The reply that grants a hold waits for the journal. A callback before it would void the hold.
+  if (holders_.at(file_id).includes_hold) co_await term_.wait_until_durable();
   // A client without a record has disconnected.
   while (client_id == kUnknownHolderId || term_.state.find_client(client_id) != nullptr) {
     Duration remaining = holders_.at(file_id).expiries.at(client_id) - term_.runtime.get_time();

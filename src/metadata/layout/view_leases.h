@@ -40,6 +40,7 @@ class ViewLeases {
     absl::btree_map<ClientId, LocalTime> expiries;
     bool is_revoking = false;
     bool includes_evicted_writer = false;
+    bool includes_hold = false;
   };
 
   [[nodiscard]] bool is_revoking(FileId file_id) const;
