@@ -53,3 +53,32 @@ So the first writer ends the state of all layouts, also of those that were abort
 Withholding the write segment was rejected: a single reader would lose its reads without a request.
 
 **Cost.** One LAYOUTGET before the first write of each mount that opens an existing, unused file with `O_RDWR`, and one journal record for the file. A checkpoint into a new or truncated file pays nothing.
+
+### Requeued jobs
+
+A crashed mount's unsent writes leave no trace, so each relaxation needs evidence that a new job has begun.
+
+| Case | Evidence |
+| --- | --- |
+| Padding | The later descriptors have replaced every earlier byte, there were at least 1 MiB of those, and no hole has a reported write or the end of a stored batch. A job that continues another does not overwrite its data. |
+| A restart within a lease of a power loss | A writer of the file was killed, as `mpirun` does to the survivors, and the lost client has not renewed since. That counts as its disconnection. |
+| A pointer file | A truncate after the loss, which shows as well as a growth that no tail is missing |
+
+Rejected for the restart: every descriptor since the client's last renewal. That includes the survivors, whose data sieving writes the old bytes of the whole file back. Rejected for padding: any hole, because a rank that opens the file after another's crash
+would complete a checkpoint with that part missing.
+
+## Histories with the same messages
+
+In each row, the surviving machines see the same requests in both histories. The refusal stays, and [docs/mpi.md](../docs/mpi.md#after-a-failed-job) has the lines of a job script.
+
+| Whole | Partial | Line |
+| --- | --- | --- |
+| A node fails before 1 MiB is saved. The requeued job leaves padding. | A rank dies with an unsent block. Ranks that open the file later write the others. | `rm -f` of the temporary file |
+| A writer that only extends its output dies. The next job truncates the file to its checkpoint and continues. | The writer also had an unsent overwrite below that size, as in an update in place, and the next job only sets the size. | `accept-loss` after the truncate |
+| A job stores every byte through a mapping, some with their old value. | It stores only into the bytes that change. The kernel writes back the same pages. | `rm -f` |
+| A job renames the failed step's directory to set it aside. | It renames that directory to publish it. | `rm -rf`, or `accept-loss -r` first |
+| A node loses power after `close` has returned, before the kernel's RELEASE. | That `close` was a child's, and the parent had more to write. | `accept-loss`, if the job had reported success |
+| A descriptor that was opened to write dies without a write since its commit. | It was a rank that had not yet written its part. | The same |
+| An evicted rank writes on after the requeued job has rewritten the file in place. | Rank 0 of its own job has truncated and filled the file. | A temporary name |
+
+Telling the second pair apart would take a round trip before each first write below the end of a file, which HDF5 and netCDF make in every file.

@@ -160,6 +160,19 @@ void Sessions::evict_silent_holder(ClientId holder_id, const Caller& caller) {
   }
 }
 
+void Sessions::record_killed_writer(const File& file) {
+  // The other ranks of the job follow at once, and would each visit all layouts again.
+  const LocalTime now = term_.runtime.get_time();
+  const LocalTime min_time = now - term_.options.lease / 4;
+  if (file.open_transaction_count <= 1) return;
+  absl::erase_if(kill_times_, [&](const auto& entry) { return entry.second < min_time; });
+  if (!kill_times_.emplace(file.id, now).second) return;
+  for (const Layout* layout : term_.state.prefetch_layouts(file.layout_ids)) {
+    uint64_t& next_id = sessions_.at(layout->client_id).disconnect_next_id;
+    if (layout->may_write && next_id == 0) next_id = last_disconnect_id_ = term_.state.next_id;
+  }
+}
+
 rpc::ChannelPointer Sessions::find_channel(ClientId client_id) const {
   const ClientSession* session = find_value(sessions_, client_id);
   const bool is_open = session != nullptr && session->channel && session->channel->is_open();

@@ -33,8 +33,8 @@ struct ClientSession {
   rpc::ChannelPointer channel;  // Null until the client has sent CONNECT in this term.
   uint64_t connection_number = 0;
   ClusterTime ticket_expiry = 0;
-  // The id counter when `channel` was found closed, or 0. A job that is requeued at once after a
-  // crash has higher layout ids.
+  // The id counter when `channel` was found closed or at record_killed_writer(), or 0 after a
+  // renewal. A job that is requeued at once after a crash has higher layout ids.
   uint64_t disconnect_next_id = 0;
 
   uint64_t completed_below = 0;
@@ -96,6 +96,9 @@ class Sessions {
   void record_disconnect(const Client& client) {
     if (!client.layout_ids.empty()) last_disconnect_id_ = term_.state.next_id;
   }
+  // A program was killed with `file` open for writing, as a job is after the loss of a node. So a
+  // writer of the file that never renews again counts as disconnected from now on.
+  void record_killed_writer(const File& file);
 
  private:
   [[nodiscard]] Status check_channel(const Caller& caller) const;
@@ -106,6 +109,7 @@ class Sessions {
   LeaseTimers lease_timers_{term_};
   absl::node_hash_map<ClientId, ClientSession> sessions_;
   uint64_t last_disconnect_id_ = term_.state.next_id;
+  absl::flat_hash_map<FileId, LocalTime> kill_times_;  // Of the recent record_killed_writer().
 };
 
 }  // namespace leasefs::metadata

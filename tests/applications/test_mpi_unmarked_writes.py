@@ -213,3 +213,18 @@ def test_no_byte_of_a_failed_ompio_write_reads_as_zero(
     zero_offsets = [offset for offset in range(0, 7 * MIB, MIB // 2)
                     if 0 in read_readable_bytes(directory / "new", offset)]
     assert not zero_offsets
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its environment shows no MPI rank")
+def test_program_without_mpirun_reads_no_lost_bytes(cluster: Cluster, program: Path) -> None:
+    set_quota(cluster, 2 * MIB)
+    directory = cluster.mount().path
+    job = Job(cluster, program, directory)
+    job.run_command("write", 0, 4)
+    job.run_command("write", 4, 4 * MIB)
+    job.wait_for_exit()
+    environment = {**cluster.environment, "OMPI_ALLOW_RUN_AS_ROOT": "1",
+                   "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1", "OMPI_MCA_io": "ompio"}
+    result = subprocess.run([program], input=f"read 0 {4 * MIB}\n", cwd=directory, text=True,
+                            env=environment, stdout=subprocess.PIPE, timeout=JOB_TIMEOUT_SECONDS)
+    assert (result.returncode, result.stdout) != (0, "0\n")

@@ -266,8 +266,8 @@ class LossHistory:
             self.model.add_name()
 
     def migrate_file(self):
-        # It would wait for the writers of a marked file.
-        if self.model.descriptors and self.model.losses:
+        # It would wait for the writers of a marked file, and has to read it.
+        if self.model.losses and (self.model.descriptors or self.model.requires_complete):
             return False
         print("migration")
         self.cluster.run_command("migrate", f"/{self.name}", "--wait", "--stripe-count",

@@ -7,22 +7,50 @@ namespace {
 
 constexpr Duration kRewriteVersionTimeout = 1s;
 
-}  // namespace
-
-bool is_stripe_rewritten(const ExtentIndex& index, const pb::CheckRewrite::Request& request) {
+// Returns the first offset from `offset` on that belongs to the stripe of `request`.
+uint64_t find_stripe_offset(const pb::CheckRewrite::Request& request, uint64_t offset) {
   const uint64_t unit = request.stripe_unit();
   const uint64_t row_size = unit * request.stripe_count();
-  uint64_t offset = request.start_offset() / row_size * row_size + request.stripe() * unit;
-  if (offset + unit <= request.start_offset()) offset += row_size;
-  offset = std::max(offset, request.start_offset());
-  for (ExtentIndex::Iterator extent(index, offset); offset < request.end_offset(); ++extent) {
-    if (extent == ExtentIndex::end() || extent->offset > offset ||
-        extent->layout_id < request.first_layout_id() || extent->stamp < request.loss_time() ||
+  const uint64_t unit_offset = (offset / row_size * row_size) + (request.stripe() * unit);
+  return offset < unit_offset + unit ? std::max(offset, unit_offset) : unit_offset + row_size;
+}
+
+// True if `lost` covers a byte of the request's stripe in `range`.
+bool has_lost_byte(const LostExtents& lost, const pb::CheckRewrite::Request& request,
+                   ByteRange range) {
+  while (!range.is_empty()) {
+    const uint64_t offset = lost.find_first_later_byte(range, INT64_MIN);
+    if (offset == kMaxFileSize) break;
+    range.offset = find_stripe_offset(request, offset);
+    if (range.offset == offset) return true;
+  }
+  return false;
+}
+
+bool has_byte(const ExtentIndex& index, uint64_t offset) {
+  const ExtentIndex::Iterator extent(index, offset);
+  return extent != ExtentIndex::end() && extent->offset <= offset;
+}
+
+}  // namespace
+
+bool is_stripe_rewritten(const ExtentIndex& index, const pb::CheckRewrite::Request& request,
+                         const LostExtents* lost) {
+  const uint64_t end = request.end_offset();
+  uint64_t offset = find_stripe_offset(request, request.start_offset());
+  for (ExtentIndex::Iterator extent(index, offset); offset < end; ++extent) {
+    const ByteRange hole{offset,
+                         extent == ExtentIndex::end() ? end : std::min(extent->offset, end)};
+    if (hole.offset < hole.end &&
+        (!request.allows_holes() || (lost != nullptr && has_lost_byte(*lost, request, hole)))) {
+      return false;
+    }
+    if (hole.end == end) break;
+    if (extent->layout_id < request.first_layout_id() || extent->stamp < request.loss_time() ||
         std::ranges::binary_search(request.excluded_layout_ids(), extent->layout_id)) {
       return false;
     }
-    offset = extent->get_range().end;
-    if (offset % unit == 0) offset += (request.stripe_count() - 1) * unit;
+    offset = find_stripe_offset(request, extent->get_range().end);
   }
   return true;
 }
@@ -56,14 +84,22 @@ Task<Result<rpc::Response<pb::CheckRewrite>>> RewriteService::handle_check_rewri
     reply->set_is_rewritten(is_stripe_rewritten(ExtentIndex(), request));
     co_return *reply;
   }
+  std::vector<uint64_t> batch_ends;
   for (const LayoutId layout_id : request.unreported_layout_ids()) {
     const uint64_t end_offset = store->get_state().find_uncommitted_end(layout_id);
     if (end_offset > request.end_offset()) co_return *reply;
-    if (end_offset > 0) reply->add_layout_ids_with_batches(layout_id);
+    if (end_offset == 0) continue;
+    reply->add_layout_ids_with_batches(layout_id);
+    if (request.allows_holes()) batch_ends.push_back(end_offset);
   }
   const ReplicaStore::View view = co_await store->get_view();
-  Callback check = [reply, request, index = view.index] {
-    reply->set_is_rewritten(is_stripe_rewritten(*index, request));
+  std::shared_ptr<const LostExtents> lost = store->get_state().get_summary().lost_extents;
+  // The writes of an earlier loss have been accepted or repeated.
+  if (request.loss_id() == 0 || (lost && lost->get_loss_id() < request.loss_id())) lost = nullptr;
+  Callback check = [reply, request, index = view.index, lost, batch_ends] {
+    reply->set_is_rewritten(
+        std::ranges::all_of(batch_ends, [&](uint64_t end) { return has_byte(*index, end - 1); }) &&
+        is_stripe_rewritten(*index, request, lost.get()));
   };
   co_await target.disk->get_storage().process_extents(view.index->get_extent_count(),
                                                       std::move(check));

@@ -7,8 +7,10 @@
 
 namespace leasefs::data {
 
-// Answers pb::CheckRewrite for the visible extents in `index`.
-bool is_stripe_rewritten(const ExtentIndex& index, const pb::CheckRewrite::Request& request);
+// Answers pb::CheckRewrite for the visible extents in `index`, and the `lost` writes of its
+// loss_id.
+bool is_stripe_rewritten(const ExtentIndex& index, const pb::CheckRewrite::Request& request,
+                         const LostExtents* lost = nullptr);
 
 class RewriteService {
  public:

@@ -137,6 +137,9 @@ void CommitService::write_commit(const Caller& caller, const Layout& layout,
     removal.set_layout_id(layout.id);
     removal.set_is_abort(request.abort());
     removal.set_has_saved_writes(request.has_saved_writes());
+    if (request.has_saved_writes()) {
+      sessions_.record_killed_writer(term_.state.files.at(layout.file_id));
+    }
     if (request.abort()) {
       if (request.leaves_unreported_loss()) {
         removal.set_abort_time(term_.get_time());

@@ -107,7 +107,7 @@ void MigrationService::pause_writers(LayoutId layout_id, ClaimPointer claim) {
 
 void MigrationService::finish_migration(const Caller& caller,
                                         const pb::ContinueMigration::Request& request,
-                                        FileId target_id) {
+                                        FileId target_id, bool are_batches_known) {
   const FileId source_id = term_.state.migrations.at(target_id).source_id();
   stored::Record record;
   // Later fences of the file name only its new storage.
@@ -118,11 +118,14 @@ void MigrationService::finish_migration(const Caller& caller,
   record.add_mutations()->mutable_remove_layout()->set_layout_id(request.layout_id());
   stored::FinishMigration& change = *record.add_mutations()->mutable_finish_migration();
   change.set_target_id(target_id);
-  change.set_uncommitted_end(std::min(request.uncommitted_end(), kMaxFileSize));
   // Its record gives the new storage the id of the file, for the restore of an earlier backup.
   stored::ChangeMarker& marker = *record.add_mutations()->mutable_add_change_marker();
   marker.set_file_id(source_id);
   marker.set_unused_id(term_.allocate_id(record));
+  // Any end exempts a rewrite from the rule for headers, as the batches of all writers did.
+  if (are_batches_known || request.uncommitted_end() > term_.state.files.at(source_id).size) {
+    change.set_uncommitted_end(std::min(request.uncommitted_end(), kMaxFileSize));
+  }
   sessions_.write_outcome(caller, std::move(record));
   spdlog::info("file {} is migrated, and has the storage id {}", source_id, target_id);
   term_.runtime.reach_fault_point("migration_finished");
@@ -135,6 +138,7 @@ Task<Result<pb::ContinueMigration::Reply>> MigrationService::continue_migration(
   ClaimPointer claim;
   bool was_paused = false;
   bool is_rewrite_checked = false;
+  bool are_batches_known = false;
   bool are_writers_probed = false;
   while (!caller.outcome) {
     CO_RETURN_IF_ERROR(sessions_.check_caller(caller));
@@ -161,7 +165,9 @@ Task<Result<pb::ContinueMigration::Reply>> MigrationService::continue_migration(
     reply.set_delay_reason(std::move(reason));
     if (!reply.delay_reason().empty()) co_return reply;
     if (get_losses(*source).has_loss() && !std::exchange(is_rewrite_checked, true)) {
-      CO_RETURN_IF_ERROR(co_await rewrites_.clear_if_rewritten(source->id));
+      const FileId source_id = source->id;
+      are_batches_known = co_await rewrites_.have_unreported_layouts_batches(*source);
+      CO_RETURN_IF_ERROR(co_await rewrites_.clear_if_rewritten(source_id));
       continue;
     }
     if (!source->writer_ids.empty() && !std::exchange(are_writers_probed, true)) {
@@ -182,7 +188,7 @@ Task<Result<pb::ContinueMigration::Reply>> MigrationService::continue_migration(
       co_return reply;
     }
     CO_RETURN_IF_ERROR(directory_leases_.check_change(state.inodes.at(source->id)));
-    finish_migration(caller, request, layout->file_id);
+    finish_migration(caller, request, layout->file_id, are_batches_known);
     break;
   }
   reply.set_is_finished(true);

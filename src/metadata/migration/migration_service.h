@@ -38,7 +38,7 @@ class MigrationService {
   Task<std::string> probe_writers(absl::btree_set<LayoutId> writer_ids);
   void pause_writers(LayoutId layout_id, ClaimPointer claim);
   void finish_migration(const Caller& caller, const pb::ContinueMigration::Request& request,
-                        FileId target_id);
+                        FileId target_id, bool are_batches_known);
 
   Term& term_;
   Sessions& sessions_;

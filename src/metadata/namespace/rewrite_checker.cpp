@@ -17,14 +17,27 @@ constexpr size_t kMaxBackgroundCheckCount = 16;
 constexpr size_t kMaxRunningStripeCheckCount = 256;
 // A commit during a check invalidates its result.
 constexpr int kMaxRewriteCheckAttemptCount = 3;
-// Below this size, an overwrite of every byte may be the update of a header.
-constexpr uint64_t kMaxHeaderSize = kMiB;
 
 // True if the file is small and its rewrite has added no byte. That cannot repeat a lost tail.
 bool may_be_header_update(const File& file) {
   const LossState& losses = get_losses(file);
   return losses.lost_end == 0 && file.size < kMaxHeaderSize &&
          file.growth_layout_id < losses.first_later_layout_id;
+}
+
+bool is_lost_range_known(const File& file) {
+  const LossState& losses = get_losses(file);
+  return is_incomplete(file) && losses.lost_offset && losses.unreported_layout_ids.empty();
+}
+
+// True if a hole that no known write covers is padding. Where writes may be unknown, that needs a
+// job that has started anew: one that replaces every earlier byte, and more than a header.
+bool may_have_padding(const File& file) {
+  const LossState& losses = get_losses(file);
+  const bool had_data =
+      file.bulk_layout_id != 0 && file.bulk_layout_id < losses.first_later_layout_id;
+  return !losses.has_possible_loss && losses.unrecorded_report_ids.empty() &&
+         (is_lost_range_known(file) || had_data);
 }
 
 auto make_missing_rewrite_error(FileId file_id, uint32_t stripe) {
@@ -135,13 +148,23 @@ Task<Status> RewriteChecker::check_range(const File& file, ByteRange range) {
   co_return co_await check_stripes(make_rewrite_request(file, range), unknown_layout_ids);
 }
 
+Task<bool> RewriteChecker::have_unreported_layouts_batches(const File& file) {
+  absl::btree_set<LayoutId> unknown_layout_ids = get_losses(file).unreported_layout_ids;
+  if (unknown_layout_ids.empty() || file.size == 0) co_return false;
+  pb::CheckRewrite::Request request = make_rewrite_request(file, {file.size, file.size});
+  request.mutable_unreported_layout_ids()->Add(unknown_layout_ids.begin(),
+                                               unknown_layout_ids.end());
+  std::ignore = co_await check_stripes(std::move(request), unknown_layout_ids);
+  co_return unknown_layout_ids.empty();
+}
+
 Task<Status> RewriteChecker::check_file(const File& file) {
   const LossState& losses = get_losses(file);
-  const bool is_range_known =
-      is_incomplete(file) && losses.lost_offset && losses.unreported_layout_ids.empty();
-  pb::CheckRewrite::Request request =
-      make_rewrite_request(file, is_range_known ? ByteRange{*losses.lost_offset, losses.lost_end}
-                                                : ByteRange{0, file.size});
+  pb::CheckRewrite::Request request = make_rewrite_request(
+      file, is_lost_range_known(file) ? ByteRange{*losses.lost_offset, losses.lost_end}
+                                      : ByteRange{0, file.size});
+  request.set_allows_holes(may_have_padding(file));
+  request.set_loss_id(losses.loss_id);
   request.mutable_unreported_layout_ids()->Add(losses.unreported_layout_ids.begin(),
                                                losses.unreported_layout_ids.end());
   // The writes of a layout without a stored batch may lie anywhere.
@@ -174,8 +197,9 @@ Task<Status> RewriteChecker::check_stripes(pb::CheckRewrite::Request request,
 Task<Status> RewriteChecker::check_stripe(pb::CheckRewrite::Request request, uint32_t stripe,
                                           absl::btree_set<LayoutId>& unknown_layout_ids) {
   const File* file = term_.state.find_stored_file(request.file_id());
-  const bool is_below_end = uint64_t{stripe} * request.stripe_unit() < request.end_offset();
-  if (file == nullptr || (is_below_end && file->stripes[stripe].version == 0)) {
+  const bool needs_data = request.start_offset() == 0 && !request.allows_holes() &&
+                          uint64_t{stripe} * request.stripe_unit() < request.end_offset();
+  if (file == nullptr || (needs_data && file->stripes[stripe].version == 0)) {
     co_return make_missing_rewrite_error(request.file_id(), stripe);
   }
   request.set_stripe(stripe);

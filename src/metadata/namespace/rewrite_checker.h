@@ -24,6 +24,8 @@ class RewriteChecker {
   void start_check(FileId file_id);
   // Fails with kDataLost unless every byte that a read of `range` depends on has been rewritten.
   Task<Status> check_range(const File& file, ByteRange range);
+  // True if the replicas show where each aborted writer that has not reported was writing.
+  Task<bool> have_unreported_layouts_batches(const File& file);
 
  private:
   [[nodiscard]] bool may_be_rewritten(const File& file, bool are_writers_flushed) const;

@@ -298,6 +298,13 @@ void RecordApplier::record_commit_after_loss(File& file, const Layout& layout,
       (commit.end_offset() > file.size || file.allocation.hole_bytes > 0)) {
     file.growth_layout_id = std::max(file.growth_layout_id, layout.first_layout_id);
   }
+  if (file.bulk_layout_id == 0 && commit.report_id() == 0) {
+    Allocation allocation = file.allocation;
+    const uint64_t size = std::max(file.size, commit.end_offset());
+    allocation.record_change(file.size, size, commit.written_bytes());
+    if (size - allocation.hole_bytes >= kMaxHeaderSize)
+      file.bulk_layout_id = layout.first_layout_id;
+  }
   if (!file.losses) return;
   LossState& losses = *file.losses;
   // It may land on bytes whose loss is reported later, so an overwrite of those cannot suffice.
@@ -327,6 +334,7 @@ void RecordApplier::record_commit_after_loss(File& file, const Layout& layout,
 void RecordApplier::truncate_losses(File& file, const stored::SetSize& change) {
   std::ignore = end_idle_state(file.id, state_.next_id);  // The file exists.
   if (!change.is_truncate() && change.size() >= file.size) return;
+  if (change.size() < kMaxHeaderSize) file.bulk_layout_id = 0;
   if (change.size() == 0) file.truncate_time = std::max(file.truncate_time, change.time());
   // As a growth does, it shows that no tail is missing. It has no time before format version 8.
   if (change.size() > 0 && change.time() != 0) file.growth_layout_id = state_.next_id - 1;

@@ -18,6 +18,8 @@ struct State;
 
 // From this format version on, a loss has the time of its write call.
 inline constexpr uint32_t kWriteTimeFormatVersion = 8;
+// Below this size, an overwrite of every byte may be the update of a header.
+inline constexpr uint64_t kMaxHeaderSize = kMiB;
 
 // The members are as in stored::LossState.
 struct LossState {

@@ -118,6 +118,8 @@ struct File {
   // The latest descriptor whose commit has extended the file or filled a hole, or the last id
   // before a truncate. It is 0 after the last writer has closed a file without a loss.
   LayoutId growth_layout_id = 0;
+  // The descriptor whose commit has brought the written bytes to kMaxHeaderSize; 0 below that.
+  LayoutId bulk_layout_id = 0;
   // It has lost a name below require_complete, and has had a loss or a writer ever since.
   bool keeps_require_complete = false;
   // Replicas have uncommitted batches from before a restore. Their abort record waits for the

@@ -83,7 +83,9 @@ Status RecordApplier::finish_migration(const stored::FinishMigration& change) {
       losses.first_later_layout_id = state_.next_id;
       losses.excluded_layout_ids.clear();
       // The batches of aborted layouts are not copied, and a rewrite must still reach their end.
-      if (!losses.unreported_layout_ids.empty() && change.uncommitted_end() > source->size) {
+      if (!losses.unreported_layout_ids.empty() &&
+          (change.uncommitted_end() > source->size ||
+           record_.format_version() >= kWriteTimeFormatVersion)) {
         losses.lost_end = std::max(losses.lost_end, change.uncommitted_end());
       }
     });

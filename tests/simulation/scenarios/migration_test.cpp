@@ -215,6 +215,17 @@ TEST_F(MigrationScenario, RewriteMustStillReachTheEndOfAbortedBatches) {
   EXPECT_FALSE(fetch_checked_attributes().may_be_incomplete());
 }
 
+TEST_F(MigrationScenario, RewriteOfASmallFileCountsIfTheAbortedBatchesWereKnown) {
+  commit_writes({{0, "aaaaaaaa"}});
+  Client& writer = add_expired_writer({{0, "xxxx"}});
+  writer.file.reset();  // A file must not outlive its process.
+  writer.machine.crash_process();
+  ASSERT_THAT(run_task(migrate_file(connect_client())), is_ok());
+  EXPECT_TRUE(fetch_checked_attributes().may_be_incomplete());
+  commit_writes({{0, "bbbbbbbb"}});
+  EXPECT_FALSE(fetch_checked_attributes().may_be_incomplete());
+}
+
 TEST_F(MigrationScenario, CopyBeforeTheEvictionOfACrashedWriterIsNoRewrite) {
   Client& writer = add_client();
   ASSERT_THAT(run_task(writer.write_text(0, content_)), is_ok());
