@@ -133,3 +133,16 @@ def test_stores_of_unchanged_bytes_count_as_a_rewrite(machines: Machines) -> Non
         mapping[4096:] = b"AB" * (MIB - 2048)
         mapping.flush()
     assert rename_and_read(machines)[:4] == b"AbAb"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a requeued job sends the same")
+def test_rewrite_must_reach_an_unsent_write(machines: Machines) -> None:
+    run_statement = start_writer(machines)
+    machines.cluster.kill_nodes(*machines.cluster.list_nodes("ds"))
+    run_statement("os.pwrite(descriptor, b'LOST', 8)")
+    crash_writer_mount(machines)
+    machines.cluster.start_nodes(machines.cluster.list_nodes("ds"))
+    wait_for_abort(machines)
+    with open(machines.paths[1] / "new", "r+b") as file:
+        file.write(b"head")
+    assert rename_and_read(machines) == b"old"
