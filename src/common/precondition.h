@@ -21,6 +21,9 @@ class Precondition {
   // without the operation's result for `duration`. See pb::RequestContext::caller_deadline.
   // Returns false if it cannot promise that, as for a thread of this process.
   virtual bool hold_caller(Duration /*duration*/) { return false; }
+  // Runs on the Runtime. True once the caller has left, so that the operation's wait must not cost
+  // another client its lease.
+  [[nodiscard]] virtual bool is_abandoned() const { return false; }
 };
 
 namespace internal {
@@ -47,6 +50,10 @@ inline internal::PreconditionAwaiter get_precondition() {
 // A null `precondition` always holds.
 inline Status check_precondition(Precondition* precondition, bool is_resend = false) {
   return precondition == nullptr ? Status() : precondition->check_attempt(is_resend);
+}
+
+inline bool is_abandoned(const Precondition* precondition) {
+  return precondition != nullptr && precondition->is_abandoned();
 }
 
 }  // namespace leasefs

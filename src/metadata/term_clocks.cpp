@@ -3,7 +3,8 @@
 namespace leasefs::metadata {
 namespace {
 
-constexpr int kMaxTermClockCount = 32;
+// Only a crash loop reaches it, in which no term lasts long enough for LeaseService to trim them.
+constexpr int kMaxTermClockCount = 1024;
 // Wall clocks under NTP agree within this, and a journal entry reaches a standby within it. A
 // larger error fails the verification, and a shorter clock stop passes it.
 constexpr Duration kClockEstimateTolerance = 100ms;

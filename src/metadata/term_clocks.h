@@ -11,7 +11,7 @@
 
 namespace leasefs::metadata {
 
-// Adds the clock of a new `term`, which shows `time` at `local_time`, and drops the oldest ones.
+// Adds the clock of a new `term`, which shows `time` at `local_time`.
 void add_term_clock(stored::Settings& settings, const Runtime& runtime, uint64_t term,
                     ClusterTime time, LocalTime local_time);
 // Returns a changed copy of `settings` if the wall clock has moved against that of the latest term.

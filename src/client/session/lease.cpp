@@ -33,10 +33,21 @@ Lease::Lease(Runtime& runtime, rpc::Network& network, DataServerPool& pool,
       clock_(runtime, link_, pool),
       refresh_permits_(runtime, kMaxIdleRefreshCount) {}
 
-void Lease::fill_context(pb::RequestContext& context, uint64_t request_id) const {
+void Lease::fill_context(pb::RequestContext& context, uint64_t request_id) {
   if (!context.has_credentials()) *context.mutable_credentials() = options_.credentials;
   context.set_request_id(request_id);
   context.set_completed_below(*outstanding_ids_.begin());
+  timed_out_ids_.erase(timed_out_ids_.begin(),
+                       timed_out_ids_.lower_bound(context.completed_below()));
+}
+
+pb::Renew::Request Lease::make_renewal() {
+  pb::Renew::Request request = make_reporting_request<pb::Renew>();
+  request.mutable_abandoned_request_ids()->Add(timed_out_ids_.begin(), timed_out_ids_.end());
+  for (const auto& [request_id, precondition] : pending_calls_) {
+    if (is_abandoned(precondition)) request.add_abandoned_request_ids(*request_id);
+  }
+  return request;
 }
 
 Status Lease::AttemptCheck::check_attempt(bool /*is_resend*/) {
@@ -91,7 +102,7 @@ Task<> Lease::renew_periodically() {
     co_await sleep_for(runtime_, std::max(delay, 0ns), TimerPriority::kHigh);
     if (is_expired_) co_return;
     request_time = runtime_.get_time();
-    auto reply = co_await link_.call<pb::Renew>(make_reporting_request<pb::Renew>(), kNoTimeout);
+    auto reply = co_await link_.call<pb::Renew>(make_renewal(), kNoTimeout);
     if (has_error(reply, ErrorCode::kExpired)) mark_expired();
     if (!reply) continue;
     apply_state(*reply->mutable_lease(), request_time);

@@ -142,8 +142,10 @@ class Lease {
         fill_context(*refused.mutable_context(), request_id);
       };
     }
-    Precondition* precondition = nullptr;
-    if (needs_precondition<M>(request)) precondition = co_await get_precondition();
+    Precondition* precondition = co_await get_precondition();
+    const auto position = pending_calls_.insert(pending_calls_.end(), {&request_id, precondition});
+    const absl::Cleanup on_end = [&] { pending_calls_.erase(position); };
+    if (!needs_precondition<M>(request)) precondition = nullptr;
     AttemptCheck check(*this, precondition, changes_files<M>(request));
     Result<typename M::Reply> reply;
     do {
@@ -153,6 +155,7 @@ class Lease {
       reply = co_await link_.call<M>(request, options_.operation_timeout, &check, renew_request_id);
     } while (has_error(reply, ErrorCode::kTimeout) && options_.waits_through_outages &&
              !check.has_failed());
+    if (has_error(reply, ErrorCode::kTimeout)) timed_out_ids_.insert(request_id);
     if (has_error(reply, ErrorCode::kExpired)) mark_expired();
     co_return reply;
   }
@@ -181,7 +184,8 @@ class Lease {
     }
     return request;
   }
-  void fill_context(pb::RequestContext& context, uint64_t request_id) const;
+  void fill_context(pb::RequestContext& context, uint64_t request_id);
+  pb::Renew::Request make_renewal();
   Task<Status> bind_channel(rpc::ChannelPointer channel, uint64_t term);
   Task<> renew_periodically();
   Task<bool> probe_time();
@@ -204,6 +208,8 @@ class Lease {
   uint64_t view_revocation_count_ = 0;
   uint64_t next_request_id_ = 1;
   std::set<uint64_t> outstanding_ids_;
+  std::list<std::pair<const uint64_t*, const Precondition*>> pending_calls_;  // With their ids.
+  std::set<uint64_t> timed_out_ids_;  // That no completed_below has passed.
   PatternCache pattern_cache_;
   SpaceGrantTable space_grants_;
   ExtentCache data_cache_{options_.data_cache_bytes};

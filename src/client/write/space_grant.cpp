@@ -339,6 +339,10 @@ Task<Status> SpaceGrant::request_space(SpaceRequirement requirement, const Space
   Backoff backoff = layout_.create_backoff();
   while (!covers(requirement)) {
     if (is_space_scarce_ && !backoff.has_started()) co_await wait_for_backlog();
+    // Further attempts for a caller that has left would evict the holders of the space.
+    if (Precondition* precondition = co_await get_precondition(); is_abandoned(precondition)) {
+      CO_RETURN_IF_ERROR(check_precondition(precondition));
+    }
     is_recalled_ = false;
     pb::GetSpace::Request request = release_unused_space();
     *request.mutable_write_range() = encode_range(requirement.range);

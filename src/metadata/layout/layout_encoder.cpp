@@ -68,9 +68,10 @@ void LayoutEncoder::encode_state(const Layout& layout, pb::Layout& message) {
   message = state_;
 }
 
-void LayoutEncoder::append_state(const Layout& layout, pb::Lease& lease) {
+size_t LayoutEncoder::append_state(const Layout& layout, pb::Lease& lease) {
   build_state(layout);
   state_.SerializeToString(&add_serialized_field(lease, pb::Lease::kLayoutsFieldNumber));
+  return state_.GetCachedSize();
 }
 
 void LayoutEncoder::encode_layout(const Layout& layout, uint64_t known_epoch, pb::Layout& message) {

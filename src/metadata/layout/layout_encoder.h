@@ -21,7 +21,7 @@ class LayoutEncoder {
   void encode_state(const Layout& layout, pb::Layout& message);
   // Adds the result of encode_state() to `lease` in serialized form, so only the receiver sees it
   // in layouts().
-  void append_state(const Layout& layout, pb::Lease& lease);
+  size_t append_state(const Layout& layout, pb::Lease& lease);
   // Also adds the view with its lease, and the placement unless `known_epoch` is the current one.
   // Both are in serialized form.
   void encode_layout(const Layout& layout, uint64_t known_epoch, pb::Layout& message);

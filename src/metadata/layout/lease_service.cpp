@@ -15,6 +15,9 @@ constexpr Duration kOutcomeRetention = 10min;
 constexpr size_t kMaxRemovalsPerInterval = 20'000;
 constexpr size_t kRemovalsPerClient = 16;
 constexpr size_t kMaxClientNameLength = 255;
+// The rest of a message is for the framing of the layouts.
+constexpr SizeLimit kListedLayoutBytesLimit{"listed_layout_bytes", rpc::kMaxBodySize / 4 * 3, kMiB};
+constexpr int kRetainedTermClockCount = 32;
 
 }  // namespace
 
@@ -126,12 +129,17 @@ void LeaseService::extend_lease(const Client& client, pb::Lease& lease) {
   lease.set_expiry(session.ticket_expiry);
   lease.set_duration_ns(term_.options.lease.count());
   lease.set_server_map_version(servers_.get_map_version());
-  for (const Layout* layout : term_.state.prefetch_layouts(client.layout_ids)) {
-    encoder_.append_state(*layout, lease);
-  }
-  for (const Layout* layout : term_.soft_layouts.list_client_layouts(lease.client_id())) {
-    encoder_.append_state(*layout, lease);
-  }
+  // The client fetches each layout that is not listed.
+  const uint64_t max_bytes = term_.runtime.get_size_limit(kListedLayoutBytesLimit);
+  uint64_t byte_count = 0;
+  const auto append_layouts = [&](const auto& layouts) {
+    for (const Layout* layout : layouts) {
+      if (byte_count >= max_bytes) return;
+      byte_count += encoder_.append_state(*layout, lease);
+    }
+  };
+  append_layouts(term_.state.prefetch_layouts(client.layout_ids));
+  append_layouts(term_.soft_layouts.list_client_layouts(lease.client_id()));
 }
 
 Result<pb::Disconnect::Reply> LeaseService::disconnect_client(
@@ -195,7 +203,23 @@ Task<> LeaseService::expire_leases() {
     timers_.advance_clocks(servers_.get_failure_detector().is_general_outage(),
                            requests_.take_max_delay());
     check_silent_clients();
+    trim_term_clocks();
   }
+}
+
+// A client verifies its stamps of an earlier term once it has connected to this one.
+void LeaseService::trim_term_clocks() {
+  const int excess_count = term_.state.settings.term_clocks_size() - kRetainedTermClockCount;
+  if (excess_count <= 0) return;
+  const auto is_absent = [this](const auto& entry) {
+    return !entry.second.channel && !term_.state.clients.at(entry.first).identity.is_expired();
+  };
+  const int64_t now = timers_.get_counted_time();
+  if (std::ranges::any_of(sessions_.get_sessions(), is_absent)) last_absence_time_ = now;
+  if (now - last_absence_time_ < term_.options.eviction_timeout.count()) return;
+  stored::Settings settings = term_.state.settings;
+  settings.mutable_term_clocks()->DeleteSubrange(0, excess_count);
+  term_.write_settings(settings);
 }
 
 void LeaseService::check_silent_clients() {

@@ -39,6 +39,7 @@ class LeaseService {
   void remove_client(ClientId client_id);
   Task<> expire_leases();
   void check_silent_clients();
+  void trim_term_clocks();
 
   Term& term_;
   Sessions& sessions_;
@@ -48,6 +49,7 @@ class LeaseService {
   LayoutEncoder& encoder_;
   DataServers& servers_;
   RequestQueue& requests_;
+  int64_t last_absence_time_ = 0;  // When a client last had not connected to this term; counted.
   TaskScope scope_;
 };
 

@@ -47,6 +47,14 @@ TEST_F(EarlyEvictionScenario, KilledRequesterEvictsNobody) {
   expect_saved_write(holder);
 }
 
+TEST_F(EarlyEvictionScenario, CallThatHasTimedOutEvictsNobody) {
+  Client& holder = add_unreachable_holder();
+  cluster.get_session_options().operation_timeout = 3s;
+  EXPECT_THAT(run_task(open_file(connect_client())), fails_with(ErrorCode::kTimeout));
+  simulator.run_for(3 * kLease);
+  expect_saved_write(holder);
+}
+
 TEST_F(EarlyEvictionScenario, LaterRequesterWaitsItsOwnLease) {
   add_unreachable_holder();
   Client& first = connect_client();
@@ -104,6 +112,36 @@ TEST_F(EarlyEvictionScenario, PauseOfTheOnlyServerRevokesNothing) {
   simulator.run_for(kLease / 2);
   expect_saved_write(holder);
   EXPECT_THAT(run_task(std::move(recall)), is_ok());
+}
+
+TEST_F(EarlyEvictionScenario, WriterKeepsItsStampsThroughManyFailovers) {
+  add_client();
+  Client& holder = add_client();
+  set_blocked_from_metadata_servers(holder.machine, true);
+  ASSERT_THAT(run_task(holder.write_text(0, "first")), is_ok());
+  for (int count = 0; count < 40; ++count) {
+    fail_over();
+    simulator.run_for(1s);
+  }
+  expect_saved_write(holder);
+}
+
+TEST_F(EarlyEvictionScenario, LayoutsBeyondTheSizeOfARenewalStayUsable) {
+  simulator.set_size_limit("listed_layout_bytes", 1);
+  int max_listed_count = 0;
+  cluster.get_monitor().observe_replies<pb::Renew>([&](auto&, auto&&, const auto& reply, auto&) {
+    max_listed_count = std::max(max_listed_count, reply.lease().layouts_size());
+  });
+  Client& holder = connect_client();
+  const auto listed_file =
+      run_task(holder.machine.get_session()->open(make_open_request("/listed", true))).value();
+  ASSERT_THAT(run_task(open_file(holder)), is_ok());
+  ASSERT_THAT(run_task(holder.write_text(0, "fir")), is_ok());
+  fail_over();
+  simulator.run_for(3 * kLease);
+  EXPECT_EQ(max_listed_count, 1);
+  ASSERT_THAT(run_task(holder.write_text(3, "st")), is_ok());
+  expect_saved_write(holder);
 }
 
 TEST_F(EarlyEvictionScenario, MigrationWaitsForAWriterThatStallsAtItsRecall) {
