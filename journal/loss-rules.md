@@ -67,6 +67,17 @@ A crashed mount's unsent writes leave no trace, so each relaxation needs evidenc
 Rejected for the restart: every descriptor since the client's last renewal. That includes the survivors, whose data sieving writes the old bytes of the whole file back. Rejected for padding: any hole, because a rank that opens the file after another's crash
 would complete a checkpoint with that part missing.
 
+## Costs
+
+Medians on one heavily loaded machine, with two mounts and two data servers; three alternating runs each.
+
+| Call | 0.3.0 | Now |
+| --- | --- | --- |
+| A read of 4 KiB below `require_complete`, of a file that another mount has open for writing | 0.19 to 0.27 ms | 0.58 to 0.63 ms |
+| The same of a closed file | 0.22 to 0.34 ms | 0.29 to 0.35 ms |
+| `open` with `O_RDWR`, a write and `close` | 16 to 24 ms | 23 to 24 ms |
+| The rename of a tree of 3,000 files, with 2,000 files open elsewhere | 3.6 to 10 ms | 5.8 to 7.4 ms |
+
 ## Histories with the same messages
 
 In each row, the surviving machines see the same requests in both histories. The refusal stays, and [docs/mpi.md](../docs/mpi.md#after-a-failed-job) has the lines of a job script.
@@ -79,6 +90,7 @@ In each row, the surviving machines see the same requests in both histories. The
 | A job renames the failed step's directory to set it aside. | It renames that directory to publish it. | `rm -rf`, or `accept-loss -r` first |
 | A node loses power after `close` has returned, before the kernel's RELEASE. | That `close` was a child's, and the parent had more to write. | `accept-loss`, if the job had reported success |
 | A descriptor that was opened to write dies without a write since its commit. | It was a rank that had not yet written its part. | The same |
+| A dead node holds the lock that HDF5 tries once. | The holder is only paused, and a single try must not evict it. | `flock FILE true` |
 | An evicted rank writes on after the requeued job has rewritten the file in place. | Rank 0 of its own job has truncated and filled the file. | A temporary name |
 
 Telling the second pair apart would take a round trip before each first write below the end of a file, which HDF5 and netCDF make in every file.

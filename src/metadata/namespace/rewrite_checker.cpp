@@ -155,7 +155,8 @@ Task<bool> RewriteChecker::have_unreported_layouts_batches(const File& file) {
   request.mutable_unreported_layout_ids()->Add(unknown_layout_ids.begin(),
                                                unknown_layout_ids.end());
   std::ignore = co_await check_stripes(std::move(request), unknown_layout_ids);
-  co_return unknown_layout_ids.empty();
+  const bool are_all_known = unknown_layout_ids.empty();
+  co_return are_all_known;
 }
 
 Task<Status> RewriteChecker::check_file(const File& file) {
