@@ -234,6 +234,11 @@ void DeferredOpens::add_tickets(pb::Connect::Request& request) const {
     request.add_soft_layout_tickets(file->get_previous_ticket());
 }
 
+bool DeferredOpens::has_open(FileId file_id) const {
+  return std::ranges::any_of(
+      files_, [file_id](const auto& entry) { return entry.second->get_file_id() == file_id; });
+}
+
 bool DeferredOpens::is_enabled() const {
   const std::shared_ptr<Lease>& lease = session_.get_current_lease();
   return enabled_term_ ==

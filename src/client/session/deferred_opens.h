@@ -29,6 +29,8 @@ class DeferredOpens {
   Task<> complete_revoked_opens() { return complete_opens(LocalTime::min()); }
   // Their earlier tickets keep the files of the opens after a failover.
   void add_tickets(pb::Connect::Request& request) const;
+  // True if an open of the file has no layout. The one that its ticket has reclaimed must stay.
+  [[nodiscard]] bool has_open(FileId file_id) const;
 
  private:
   friend class DeferredFile;

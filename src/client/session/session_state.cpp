@@ -80,7 +80,8 @@ void SessionState::apply_renewal(const Lease& lease, pb::Lease& state, LocalTime
     } else if (!discarding_layouts_.contains(layout_id)) {
       // The first listing may predate a close. A second means that an OPEN or a close timed out.
       const bool is_repeated = unknown_layouts_.contains(layout_id);
-      if (!may_be_opening(layout_id) && is_repeated) {
+      if (!may_be_opening(layout_id) && is_repeated &&
+          !deferred_opens_.has_open(layout.file_id())) {
         scope_.spawn(discard_layout(lease_, layout_id, true));
       }
     }

@@ -45,7 +45,10 @@ void Grace::forget_silent_readers() {
   if (!unreclaimed_client_ids_.empty() || term_.state.retained_file_ids.empty()) return;
   retention_end_time_ = get_retention_end_time();
   unknown_reader_ids_.clear();
-  deferring_reader_ids_.clear();
+  absl::erase_if(deferring_reader_ids_, [this](ClientId client_id) {
+    const Client* client = term_.state.find_client(client_id);
+    return client == nullptr || client->is_silent();
+  });
 }
 
 void Grace::remove_deferring_reader(ClientId client_id) {

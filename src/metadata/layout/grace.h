@@ -42,6 +42,7 @@ class Grace {
     return has_unknown_readers() ? term_.runtime.get_time() : retention_end_time_;
   }
   // A request needs the space of removed files, so they are no longer kept for silent clients.
+  // A client whose tickets are still valid keeps the files of its deferred opens.
   void forget_silent_readers();
 
  private:

@@ -74,8 +74,8 @@ void CacheLeases::add_revocation(ClientId client_id, const pb::CacheLease::Revoc
   ++holder->revocation_count;
 }
 
-// A client without a record has disconnected. A lack of space ends the retention of removed files,
-// so only the deferred opens of an unreachable client may depend on it.
+// A client without a record has disconnected. The retention covers all removed files, so only the
+// deferred opens of an unreachable client may depend on it.
 LocalTime CacheLeases::get_callback_deadline(ClientId client_id,
                                              const pb::CacheLease::Revocation& revocation) const {
   const Holder* holder = find_value(holders_, client_id);

@@ -408,6 +408,38 @@ TEST_F(DirectoryLeaseScenario, DeferredOpenOfAnUnreachableClientKeepsItsFileUnti
   }
 }
 
+TEST_F(DirectoryLeaseScenario, ReclaimedLayoutStaysUntilTheDeferredOpenHasItsOwn) {
+  // The deferral waits for this reply, and completes no open meanwhile.
+  const FilePointer file = open_deferred();
+  set_blocked_from_metadata_servers(reader->machine, true);
+  fail_over();
+  remove_file(kFilePath);
+  hold_frames<pb::DeferOpens>(*reader, rpc::FrameKind::kRequest);
+  set_blocked_from_metadata_servers(reader->machine, false);
+  simulator.run_for(kLease);
+  release_frames();
+  simulator.run_for(20s);
+  EXPECT_EQ(read_text(*file), "data");
+}
+
+TEST_F(DirectoryLeaseScenario, FullQuotaKeepsTheFileOfADeferredOpen) {
+  pb::SetQuota::Request quota;
+  quota.mutable_subject()->set_kind(pb::QUOTA_KIND_DIRECTORY);
+  quota.set_max_file_count(get_status().inode_count() - 1);
+  const FilePointer file = open_deferred();
+  ASSERT_THAT(run_task(cluster.call_as_operator<pb::SetQuota>(quota)), is_ok());
+  set_blocked_from_metadata_servers(reader->machine, true);
+  remove_file(kFilePath);
+  const auto create_file = [](client::Session& session) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const auto output, co_await session.open(make_open_request("new", true)));
+    co_return co_await output->close();
+  };
+  Future<Status> creation = start_task(create_file(*writer), 2s);
+  set_blocked_from_metadata_servers(reader->machine, false);
+  EXPECT_THAT(run_task(std::move(creation)), fails_with(ErrorCode::kQuotaExceeded));
+  EXPECT_EQ(read_text(*file), "data");
+}
+
 TEST_F(DirectoryLeaseScenario, PurgeKeepsAFileWithADeferredOpen) {
   const FilePointer file = open_deferred();
   EXPECT_EQ(purge_file(0s), pb::PurgeFiles::OPEN);
