@@ -101,6 +101,20 @@ bool changes_only_size(const pb::SetAttributes::Request& request) {
          !request.has_access_time_ns() && !request.has_modify_time_ns();
 }
 
+// Starts a flush of each writable layout of `file` that another client holds.
+std::vector<Recalls::RecallPointer> start_foreign_flushes(const State& state, Recalls& recalls,
+                                                          const File& file, const Caller& caller) {
+  std::vector<Recalls::RecallPointer> flushes;
+  if (file.open_transaction_count == 0) return flushes;
+  for (const LayoutId layout_id : file.layout_ids) {
+    const Layout& layout = state.layouts.at(layout_id);
+    if (layout.is_writer() && layout.client_id != caller.client_id) {
+      flushes.push_back(recalls.start_recall(layout, {.range = kWholeFile, .is_flush = true}));
+    }
+  }
+  return flushes;
+}
+
 }  // namespace
 
 Task<Result<pb::Stat::Reply>> AttributeService::stat_inode(const Caller& caller,
@@ -145,6 +159,7 @@ Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
   ConflictQueue::Claim claim(conflict_queue_, sessions_.make_requester(caller));
   ExecutableGuard guard(term_, sessions_, caller);
   bool needs_flush = request.size() == 0 && !request.grow_only();
+  bool needs_commits = request.has_modify_time_ns();
   while (true) {
     CO_RETURN_IF_ERROR(sessions_.check_caller(caller));
     CO_ASSIGN_OR_RETURN(const Inode* inode,
@@ -156,6 +171,16 @@ Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
     CO_RETURN_IF_ERROR(check_owner_change_quotas(term_.state, quota_grants_,
                                                  record.mutations(0).set_attributes()));
     CO_RETURN_IF_ERROR(directory_leases_.check_change(*inode));
+    // The later commit of an earlier write would replace the modification time.
+    if (const File* file = term_.state.find_file(inode->get_id());
+        file != nullptr && std::exchange(needs_commits, false)) {
+      Recalls& recalls = conflict_queue_.get_recalls();
+      auto flushes = start_foreign_flushes(term_.state, recalls, *file, caller);
+      if (!flushes.empty()) {
+        co_await recalls.wait_until_finished(std::move(flushes), sessions_.make_requester(caller));
+        continue;
+      }
+    }
     bool is_growth = false;
     bool is_redundant = false;  // As when every rank of a job sets the same size.
     if (request.has_size()) {
