@@ -42,6 +42,7 @@ ActiveRequest::ActiveRequest(std::span<const char> message) {
     case FUSE_WRITE: {
       const auto arguments = decode_prefix<fuse_write_in>(body);
       is_modifying = true;
+      written_node_id = node_id;
       is_append = (arguments.flags & O_APPEND) != 0;
       is_for_page_cache = (arguments.write_flags & FUSE_WRITE_CACHE) != 0;
       break;
@@ -55,6 +56,9 @@ ActiveRequest::ActiveRequest(std::span<const char> message) {
       is_modifying = !is_barrier;
       break;
     case FUSE_COPY_FILE_RANGE:
+      is_modifying = true;
+      written_node_id = decode_prefix<fuse_copy_file_range_in>(body).nodeid_out;
+      break;
     case FUSE_CREATE:
     case FUSE_FALLOCATE:
     case FUSE_LINK:
@@ -138,6 +142,8 @@ bool ActiveRequest::is_transfer() const {
 bool ActiveRequest::must_wait_for(const ActiveRequest& earlier) const {
   // The header of a copy names only its source.
   if (opcode == FUSE_RELEASE && earlier.opcode == FUSE_COPY_FILE_RANGE) return true;
+  // A truncate must remove what `earlier` writes.
+  if (opcode == FUSE_SETATTR) return node_id == earlier.written_node_id;
   if (node_id != earlier.node_id) return false;
   switch (opcode) {
     case FUSE_RELEASE:  // They free the handle that `earlier` may use.
@@ -150,8 +156,6 @@ bool ActiveRequest::must_wait_for(const ActiveRequest& earlier) const {
     case FUSE_SETLK:  // A late release must not end the new lock.
     case FUSE_SETLKW:
       return earlier.is_lock_request() || earlier.opcode == FUSE_FLUSH;
-    case FUSE_SETATTR:  // A truncate must remove what `earlier` writes.
-      return earlier.opcode == FUSE_WRITE;
     default:
       return false;
   }

@@ -56,6 +56,7 @@ class ActiveRequest {
   uint32_t opcode = 0;
   uint64_t id = 0;  // Increases with each request.
   uint64_t node_id = 0;
+  uint64_t written_node_id = 0;  // The target of a WRITE or a COPY_FILE_RANGE.
   pid_t thread_id = 0;
   uint64_t interrupted_id = 0;  // The request to which an INTERRUPT refers.
   bool is_modifying = false;    // It changes data, names or attributes.
