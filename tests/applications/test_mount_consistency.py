@@ -143,3 +143,27 @@ def test_program_that_lost_its_lease_never_runs_new_code(cluster):
             assert process.wait() == -signal.SIGBUS
     shutil.copy("/bin/echo", other_path)
     assert subprocess.check_output([mount.path / "program", "text"]) == b"text\n"
+
+
+def test_program_that_lost_its_lease_detects_a_write_with_the_old_time(cluster):
+    mount, other_path = cluster.mount(), cluster.mount().path / "program"
+    with start_program(mount.path / "program") as process:
+        status = other_path.stat()
+        expire_lease(mount)
+        shutil.copy("/bin/cat", other_path)  # Other bytes could crash it without the check.
+        os.utime(other_path, ns=(status.st_atime_ns, status.st_mtime_ns))
+        with open_descriptor(mount.path / "program", os.O_RDONLY):  # Drops the cached pages.
+            process.stdin.close()
+            assert process.wait() == -signal.SIGBUS
+
+
+@pytest.mark.parametrize("is_evicted", [False, True])
+def test_program_survives_touch_and_chmod(cluster, is_evicted):
+    mount, other_path = cluster.mount(), cluster.mount().path / "program"
+    with start_program(mount.path / "program") as process:
+        if is_evicted:
+            expire_lease(mount)
+        os.utime(other_path)
+        other_path.chmod(0o700)
+        with open_descriptor(mount.path / "program", os.O_RDONLY):  # Drops the cached pages.
+            assert process.communicate(b"input")[0] == b"input" and process.returncode == 0

@@ -27,7 +27,7 @@ Status check_executable(const Request& request, FuseHandle& reader) {
     // The change count also increases for reasons other than writes.
     ASSIGN_OR_RETURN(const auto attributes,
                      fetch_attributes(request, make_location(reader.file_id)));
-    if (attributes.modify_time_ns() != handle->executed_modify_time_ns) {
+    if (attributes.content_change_count() != handle->executed_content_change_count) {
       return make_error(ErrorCode::kIo, "another machine has overwritten the running executable {}",
                         reader.file_id);
     }

@@ -18,7 +18,7 @@ client::AppendOptions begin_append(const Request& request, FuseHandle& handle,
                                    const DirectWrite& write) {
   const client::WritePiece& piece = write.piece;
   return handle.inode->append_tracker.begin_request(
-      absl::HashOf(write.caller, &handle), {piece.offset, piece.offset + piece.bytes.size()},
+      absl::HashOf(write.caller, handle.number), {piece.offset, piece.offset + piece.bytes.size()},
       request.get_file_system().kernel_limits.request_page_count,
       [barrier = request.get_file_system().inode_barrier, file_id = handle.file_id] {
         barrier.start_barrier(file_id);

@@ -91,7 +91,7 @@ Result<pb::Attributes> open_handle(const Request& request, const pb::Open::Reque
     handle.is_truncating = true;
   }
   handle.executed_change_count = attributes.change_count();
-  handle.executed_modify_time_ns = attributes.modify_time_ns();
+  handle.executed_content_change_count = attributes.content_change_count();
   handle.is_executing = message.execute();
   if (handle.is_writable) handle.opening_process_id = get_process_id(request.get_thread_id());
   handle.write_progress.opening_thread_id = request.get_thread_id();

@@ -76,6 +76,9 @@ inline constexpr uint64_t kInvalidationHandle = 0;
 
 // One open file description.
 struct FuseHandle : std::enable_shared_from_this<FuseHandle> {
+  static inline std::atomic<uint64_t> next_number = 0;
+
+  const uint64_t number = next_number++;  // Unlike its address, never reused.
   FileId file_id = 0;
   // Reset on the client's runtime when the handle closes.
   std::shared_ptr<client::File> file;
@@ -123,7 +126,7 @@ struct FuseHandle : std::enable_shared_from_this<FuseHandle> {
   // For the handle of a running executable, with the file's attributes at its start.
   std::atomic<bool> is_executing = false;
   std::atomic<uint64_t> executed_change_count = 0;
-  int64_t executed_modify_time_ns = 0;
+  uint64_t executed_content_change_count = 0;
 
   std::atomic<pb::LockType> flock_type = pb::LOCK_TYPE_UNLOCKED;
   std::atomic<bool> precedes_lock_loss = false;  // It was open when its file lost locks.

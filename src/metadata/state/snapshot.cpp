@@ -79,6 +79,7 @@ void encode_file(const File& file, absl::flat_hash_set<uint64_t>& ring_ids, stor
   message.set_hole_bytes(file.allocation.hole_bytes);
   message.set_saved_bytes(file.allocation.saved_bytes);
   message.set_excess_bytes(file.allocation.excess_bytes);
+  message.set_content_change_count(file.content_change_count);
   message.set_truncate_time(file.truncate_time);
   message.set_growth_layout_id(file.growth_layout_id);
   message.set_bulk_layout_id(file.bulk_layout_id);

@@ -134,6 +134,7 @@ pb::Attributes encode_attributes(const State& state, const Inode& inode) {
   } else if (const File* file = state.find_file(source.file_id())) {
     attributes.set_size(file->size);
     attributes.set_change_count(file->change_count);
+    attributes.set_content_change_count(file->content_change_count);
     attributes.set_open_transaction_count(file->open_transaction_count);
     attributes.set_lost_transaction_count(file->lost_transaction_count);
     attributes.set_is_incomplete(is_incomplete(*file));

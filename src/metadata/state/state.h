@@ -97,6 +97,7 @@ struct File {
   uint64_t size = 0;
   Allocation allocation;
   uint64_t change_count = 0;
+  uint64_t content_change_count = 0;  // As in pb::Attributes.
   Placement placement;
   SparseArray<Stripe> stripes;             // Has an entry for each stripe with a version above 0.
   std::vector<StripeRecord> record_table;  // See pending_records.h.

@@ -83,6 +83,7 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
             .foreign_storage_id = message.view().storage_id(),
             .size = message.view().size(),
             .change_count = message.view().change_count(),
+            .content_change_count = message.content_change_count(),
             .lost_transaction_count = message.lost_transaction_count(),
             .truncate_time = message.truncate_time(),
             .growth_layout_id = message.growth_layout_id(),
@@ -214,6 +215,7 @@ Status RecordApplier::commit_transaction(const stored::Commit& commit) {
   effects_.files_with_new_records.push_back(file.id);
 
   if (commit.report_id() != 0) return {};  // It has changed no byte.
+  file.content_change_count = file.change_count;
   if (!layout->is_privileged) inode.attributes.set_mode(clear_set_id_bits(inode.attributes.mode()));
   update_modify_time(inode);
   return {};
@@ -301,7 +303,7 @@ Status RecordApplier::set_size(const stored::SetSize& change) {
   Allocation allocation = file->allocation;
   allocation.record_change(file->size, change.size());
   state_.replicas.resize_file(*file, change.size(), allocation);
-  ++file->change_count;
+  file->content_change_count = ++file->change_count;
   return {};
 }
 
