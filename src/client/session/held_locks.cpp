@@ -5,6 +5,43 @@
 namespace leasefs::client {
 
 void HeldLocks::apply_lock(FileId file_id, const pb::FileLock& lock) {
+  change_ranges(file_id, lock);
+  if (lock.type() == pb::LOCK_TYPE_UNLOCKED) return;
+  for (auto [entry, end] = running_unlocks_.equal_range(make_key(file_id, lock)); entry != end;
+       ++entry) {
+    if (const auto locks = entry->second.lock()) locks->push_back(lock);
+  }
+}
+
+std::shared_ptr<HeldLocks::ConcurrentLocks> HeldLocks::begin_unlock(FileId file_id,
+                                                                    const pb::FileLock& unlock) {
+  std::erase_if(running_unlocks_, [](const auto& entry) { return entry.second.expired(); });
+  auto locks = std::make_shared<ConcurrentLocks>();
+  running_unlocks_.emplace(make_key(file_id, unlock), locks);
+  return locks;
+}
+
+void HeldLocks::finish_unlock(FileId file_id, const pb::FileLock& unlock,
+                              const ConcurrentLocks& locks) {
+  if (unlock.is_closing()) return;
+  change_ranges(file_id, unlock);
+  for (const pb::FileLock& lock : locks) change_ranges(file_id, lock);
+}
+
+SegmentSet HeldLocks::get_ranges(FileId file_id, const pb::FileLock& lock) const {
+  const auto position = locked_ranges_.find(make_key(file_id, lock));
+  return position == locked_ranges_.end() ? SegmentSet() : position->second;
+}
+
+bool HeldLocks::has_exclusive_locks(FileId file_id) const {
+  for (auto entry = locked_ranges_.lower_bound({file_id, 0, false});
+       entry != locked_ranges_.end() && std::get<0>(entry->first) == file_id; ++entry) {
+    if (entry->second.overlaps(kWholeLockRange, pb::IOMODE_EXCLUSIVE)) return true;
+  }
+  return false;
+}
+
+void HeldLocks::change_ranges(FileId file_id, const pb::FileLock& lock) {
   if (lock.is_closing()) return;
   const Key key{file_id, lock.owner(), lock.is_flock()};
   const ByteRange range = decode_lock_range(lock);

@@ -39,13 +39,14 @@ Task<Status> release_lock(SessionState& session, SharedFile& file, pb::SetLock::
   co_await file.commit_writes(kWholeFile);
   if (!session.get_locks().has_locks(request.file_id(), request.lock())) co_return Status();
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Lease> lease, session.get_lease());
+  const auto concurrent_locks = session.get_locks().begin_unlock(request.file_id(), request.lock());
   auto reply = co_await lease->call<pb::SetLock>(request);
   if (lease->is_expired()) co_return Status();  // The handles report the loss of the lock.
   if (has_error(reply, ErrorCode::kTimeout) && !request.lock().is_closing()) {
     session.get_unlock_retrier().repeat_unlock(lease, request);
   }
   if (!reply) co_return tl::unexpected(std::move(reply.error()));
-  session.get_locks().apply_lock(request.file_id(), request.lock());
+  session.get_locks().finish_unlock(request.file_id(), request.lock(), *concurrent_locks);
   co_return Status();
 }
 

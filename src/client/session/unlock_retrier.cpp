@@ -13,8 +13,11 @@ void UnlockRetrier::repeat_unlock(std::shared_ptr<Lease> lease, pb::SetLock::Req
 
 Task<> UnlockRetrier::send_unlock(std::shared_ptr<Lease> lease, pb::SetLock::Request request) {
   while (!lease->is_expired()) {
+    const auto concurrent_locks = locks_.begin_unlock(request.file_id(), request.lock());
     const auto reply = co_await lease->call<pb::SetLock>(request);
-    if (reply && !lease->is_expired()) locks_.apply_lock(request.file_id(), request.lock());
+    if (reply && !lease->is_expired()) {
+      locks_.finish_unlock(request.file_id(), request.lock(), *concurrent_locks);
+    }
     if (!has_error(reply, ErrorCode::kTimeout)) break;
   }
   locks_.release_lost_locks(request.file_id(), request.lock());
