@@ -73,6 +73,7 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
   file_system.kernel_session = session;
   std::optional<dev_t> device;
   const absl::Cleanup destroy_session = [&] {
+    file_system.lost_locks.get_records().close_directory();
     file_system.crash_watchdog.stop_process();
     if (!device || !is_mount_displaced(session, options.mount_point, *device)) {
       // After the connection has ended, another mount may have the same device number.
@@ -99,6 +100,12 @@ Status serve_kernel(FileSystem& file_system, const MountOptions& options,
   file_system.unreleased_handles.set_mount(options.mount_point, root.device);
   file_system.crash_watchdog.set_mount_device(root.device);
   file_system.lost_locks.set_device(root.device);
+  if (const Status status =
+          file_system.lost_locks.get_records().open_directory(options.mount_point, root.device);
+      !status) {
+    spdlog::warn("the next daemon will not know the holders of this mount's locks: {}",
+                 status.error().message);
+  }
   file_system.path_prefetcher.set_device(root.device);
   for (const std::string& flag : options.kernel_flags) {
     if (flag == "ro" || flag == "rw") file_system.path_prefetcher.set_read_only(flag == "ro");

@@ -4,6 +4,7 @@
 // flock() and F_OFD_SETLK locks end with the last descriptor of their open file description, but
 // the kernel reports that only after close() has returned. So each close() marks them as closing,
 // and the metadata server lets a conflicting request wait for their release.
+#include <absl/cleanup/cleanup.h>
 #include <sys/file.h>
 #include <sys/syscall.h>
 
@@ -59,6 +60,7 @@ void acquire_lock_mutex(FuseHandle& handle) ABSL_EXCLUSIVE_LOCK_FUNCTION(handle.
 }
 
 Status set_without_waiting(FileSystem& file_system, FuseHandle& handle, pb::FileLock lock) {
+  file_system.lost_locks.get_reported_locks().apply_lock(handle.file_id, lock);
   return file_system.context.run_task(handle.file->set_lock(std::move(lock), /*wait=*/false, {}));
 }
 
@@ -94,8 +96,8 @@ void take_over_owner(const Request& request, FuseHandle& handle, const LockOwner
   }
 }
 
-Status change_lock(const Request& request, FuseHandle& handle, const pb::FileLock& lock,
-                   bool wait) {
+Status request_lock(const Request& request, FuseHandle& handle, const pb::FileLock& lock,
+                    bool wait) {
   // The request may release or downgrade a lock.
   if (lock.type() != pb::LOCK_TYPE_EXCLUSIVE) RETURN_IF_ERROR(invalidate_pages(request, handle));
   if (lock.type() != pb::LOCK_TYPE_UNLOCKED) {
@@ -129,6 +131,31 @@ Status change_lock(const Request& request, FuseHandle& handle, const pb::FileLoc
     update_size_for_lock(request, handle);
   }
   return {};
+}
+
+// The caller of a wait that a signal has ended may share the lock's owner with other processes,
+// which would keep a lock that they know nothing about.
+Status change_lock(const Request& request, FuseHandle& handle, const pb::FileLock& lock,
+                   bool wait) {
+  FileSystem& file_system = request.get_file_system();
+  ReportedLocks& reported_locks = file_system.lost_locks.get_reported_locks();
+  if (lock.type() == pb::LOCK_TYPE_UNLOCKED) {
+    reported_locks.apply_lock(handle.file_id, lock);
+    return request_lock(request, handle, lock, wait);
+  }
+  reported_locks.begin_request(handle.file_id, lock);
+  const absl::Cleanup on_exit = [&] { reported_locks.end_request(handle.file_id, lock); };
+  Status status = request_lock(request, handle, lock, wait);
+  const bool is_killed = fuse_req_interrupted(request.get_raw()) != 0 &&
+                         get_signal_state(request.get_thread_id()) == SignalState::kKilled;
+  if (!is_killed && ActiveRequest::get_current().begin_reply()) {
+    if (status) reported_locks.apply_lock(handle.file_id, lock);
+    return status;
+  }
+  reported_locks.undo_lock(handle.file_id, lock, [&](pb::FileLock change) {
+    std::ignore = set_without_waiting(file_system, handle, std::move(change));
+  });
+  return make_error(ErrorCode::kInterrupted, "a signal has ended the lock request");
 }
 
 Status test_record_lock(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info,

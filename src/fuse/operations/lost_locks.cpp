@@ -74,6 +74,7 @@ Status LostLocks::check_mapping(const FuseHandle& handle) {
 }
 
 Status LostLocks::check_thread(pid_t thread_id) {
+  RETURN_IF_ERROR(records_.check_thread(thread_id));
   if (!has_files_) return {};
   update_holders();
   const MutexLock lock(mutex_);

@@ -9,6 +9,7 @@
 #include "client/session/context.h"
 #include "common/mutex.h"
 #include "fuse/operations/open_files.h"
+#include "fuse/operations/reported_locks.h"
 #include "fuse/process/process_inspection.h"
 
 namespace leasefs::fuse {
@@ -23,6 +24,8 @@ class LostLocks {
 
   // The device number of the mount's files. Set it before the first request.
   void set_device(dev_t device) { device_ = device; }
+  LockRecords& get_records() { return records_; }
+  ReportedLocks& get_reported_locks() { return reported_locks_; }
   // The Session's get_lock_loss_count() for which the holders are known.
   [[nodiscard]] uint64_t get_known_loss_count() const { return known_loss_count_; }
   // Finds the holders of newly lost locks, and forgets the locks that have been released.
@@ -55,6 +58,8 @@ class LostLocks {
   client::Context& context_;
   client::Session& session_;
   OpenFiles& open_files_;
+  LockRecords records_;
+  ReportedLocks reported_locks_{records_};
   dev_t device_ = 0;
   std::atomic<uint64_t> known_loss_count_ = 0;
   std::atomic<bool> has_files_ = false;
