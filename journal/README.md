@@ -190,6 +190,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 
 Open:
 
+- [A library read beside a truncate changes bytes beyond its count (open)](bugs/read-changes-bytes-beyond-count.md)
 - [The aborts of several clients share the limit of 128 ranges (open)](bugs/aborts-share-range-limit.md)
 - [Clock queries nearly triple the latency of small reads during a checkpoint (open)](bugs/clock-query-read-latency.md)
 - [A cold start hung if one etcd member had data from before a restore](bugs/cold-start-with-foreign-member.md)
@@ -225,6 +226,14 @@ Fixed; an entry names any part that remains:
 - [Calls waited for up to two minutes for servers that had rebooted](bugs/calls-wait-for-rebooted-server.md)
 - [A write got ENOSPC while its file was leaving two full disks](bugs/enospc-while-leaving-full-disks.md)
 - [Leases and layouts ended although no request waited for them](bugs/eviction-without-a-waiting-request.md)
+- [A running program mixed two builds, or died of `chmod`](bugs/program-change-detection.md)
+- [A failover or a full quota deleted the file of a deferred open](bugs/deferred-open-loses-file.md)
+- [A restarted mount forgot a lost lock](bugs/restart-forgets-lost-locks.md)
+- [A killed waiter left its lock to a shared descriptor](bugs/killed-waiter-keeps-lock.md)
+- [A connection reset leaked a lock](bugs/reordered-lock-replies.md)
+- [An append after a reopen gave `EINTR`](bugs/append-of-reused-handle.md)
+- [The commit of an earlier write replaced a set modification time](bugs/commit-replaces-set-time.md)
+- [A truncate could overtake a killed `copy_file_range`](bugs/truncate-overtakes-copy.md)
 - [A hung disk stopped all reads and writes of its server, also after its replacement](bugs/hung-disk-holds-shared-budgets.md)
 - [Reads hid hung writes, `ENODATA` failed no disk, and `EMFILE` failed all of them](bugs/disk-faults-misjudged.md)
 - [The loss of the largest rack stopped grace, evictions and marks](bugs/largest-rack-stops-lease-timers.md)
