@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "fuse/process/mapping_inspection.h"
+#include "fuse/process/process_state.h"
 
 namespace leasefs::fuse {
 namespace {
