@@ -77,13 +77,28 @@ Status check_replacing_upload(int descriptor, const std::string& path,
   return check_replacing_copy(*source, hole_offset, path, target_path);
 }
 
+// Returns the first hole after the byte at `offset`. At offset 0, a mount would answer from an
+// estimate, which overwrites reduce.
+Result<std::optional<uint64_t>> seek_next_hole(int descriptor, const std::string& path,
+                                               uint64_t offset) {
+  return seek_local_file(descriptor, path, offset + 1, SEEK_HOLE);
+}
+
+// For a descriptor at offset 0, which it keeps. st_blocks may hide holes.
+Result<bool> has_local_holes(int descriptor, const std::string& path, uint64_t size) {
+  ASSIGN_OR_RETURN(const auto hole_offset, seek_next_hole(descriptor, path, 0));
+  if (!hole_offset) return false;
+  RETURN_IF_ERROR(seek_local_file(descriptor, path, 0, SEEK_SET));
+  return *hole_offset < size;
+}
+
 // Moves to the first data at or after `offset`, and returns its range. After the last hole, that is
 // the rest of the input, which may be empty.
 Result<ByteRange> seek_local_data(int descriptor, const std::string& path, uint64_t offset) {
   ASSIGN_OR_RETURN(auto data_offset, seek_local_file(descriptor, path, offset, SEEK_DATA));
   std::optional<uint64_t> hole_offset;
   if (data_offset) {
-    ASSIGN_OR_RETURN(hole_offset, seek_local_file(descriptor, path, *data_offset, SEEK_HOLE));
+    ASSIGN_OR_RETURN(hole_offset, seek_next_hole(descriptor, path, *data_offset));
   } else if (errno == ENXIO) {
     ASSIGN_OR_RETURN(data_offset, seek_local_file(descriptor, path, 0, SEEK_END));
   }
@@ -238,8 +253,11 @@ Result<TransferResult> upload_file(BlockingSession& session, const std::string& 
   absl::Cleanup remove_temporary_file = [&] {
     std::ignore = session.remove_entry(temporary_path, /*is_directory=*/false, created.file_id());
   };
-  const bool skips_holes = is_regular && local_path != kStandardStream &&
-                           attributes.st_blocks * S_BLKSIZE < attributes.st_size;
+  bool skips_holes = false;
+  if (is_regular && local_path != kStandardStream) {
+    ASSIGN_OR_RETURN(skips_holes,
+                     has_local_holes(source.get_number(), local_path, attributes.st_size));
+  }
   ASSIGN_OR_RETURN(const uint64_t byte_count,
                    send_chunks(source.get_number(), local_path, striping.size_hint(), skips_holes,
                                *file, observe));
@@ -280,9 +298,8 @@ Result<TransferResult> download_file(BlockingSession& session, const ClusterPath
   }
   const mode_t mode = compute_mode_without_acl(get_access_acl(attributes));
   ASSIGN_OR_RETURN(const auto destination, LocalDestination::open(local_path, mode));
-  RETURN_IF_ERROR(receive_chunks(*file, attributes.size(),
-                                 !destination->is_stream() && attributes.hole_bytes() > 0,
-                                 *destination, local_path, observe));
+  RETURN_IF_ERROR(receive_chunks(*file, attributes.size(), !destination->is_stream(), *destination,
+                                 local_path, observe));
   RETURN_IF_ERROR(file->close());
   RETURN_IF_ERROR(destination->inherit_permissions());
   RETURN_IF_ERROR(destination->save_content());

@@ -94,6 +94,21 @@ def test_copies_of_a_sparse_file_stay_sparse(cluster, work_directory):
                == usage["allocated_bytes"], "the gauge shows the bytes without holes")
 
 
+def test_get_and_put_keep_holes_after_overwrites(cluster, work_directory):
+    mount, data = cluster.mount(), generate_bytes(MIB)
+    with open(mount.path / "file", "wb", buffering=0) as file:
+        file.truncate(8 * MIB)
+        for _ in range(9):
+            os.pwrite(file.fileno(), data, 0)
+            os.fsync(file.fileno())
+    cluster.run_command("get", "/file", work_directory / "copy")
+    cluster.run_command("put", mount.path / "file", "/copy")
+    for path in (work_directory / "copy", mount.path / "copy"):
+        with open(path, "r+b") as file:
+            assert list_data_ranges(file.fileno()) == round_to_blocks([(0, MIB)], 8 * MIB), path
+        assert_same_bytes(path.read_bytes(), data + bytes(7 * MIB), path)
+
+
 @needs_shared_mappings
 @pytest.mark.parametrize("command", [
     "cp file $TARGET", "rsync --sparse file $TARGET", "tar --sparse -c file | tar -xO > $TARGET"])
