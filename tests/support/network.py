@@ -104,14 +104,14 @@ class Firewall:
         self._ports[name] = ports
 
     @contextlib.contextmanager
-    def block_traffic(self, senders, receivers, min_packet_size=0):
+    def block_traffic(self, senders, receivers, min_packet_size=0, statement="drop"):
         chain = f"inet partitions drop_{next(self._chain_numbers)}"
         matches = [match for sender in senders for receiver in receivers
                    for match in self._match_packets(sender, "dport", receiver)
                    + self._match_packets(receiver, "sport", sender)]
         apply_nftables_rules("\n".join([
             f"add chain {chain} {{ type filter hook input priority 0; }}",
-            *(f"add rule {chain} {match} meta length >= {min_packet_size} drop"
+            *(f"add rule {chain} {match} meta length >= {min_packet_size} {statement}"
               for match in matches)]))
         try:
             yield

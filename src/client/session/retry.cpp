@@ -1,6 +1,12 @@
 #include "client/session/retry.h"
 
 namespace leasefs::client {
+namespace {
+
+// A single checksum error is repeated on the same server.
+constexpr Duration kMaxCorruptionDuration = 2s;
+
+}  // namespace
 
 Task<Status> prepare_retry(Layout& layout, ServerId server_id, Error error, std::string ticket,
                            Backoff& backoff) {
@@ -36,6 +42,8 @@ Task<Status> prepare_write_retry(Layout& layout, ServerId server_id, Error error
   const DataServerLink& link = layout.get_pool().get_link(server_id);
   const LinkMonitor& monitor = layout.get_pool().get_link_monitor();
   const bool is_late = is_transport_error(error) || error.code == ErrorCode::kFenced;
+  const bool has_corrupting_link =
+      error.code == ErrorCode::kCorrupt && backoff.get_elapsed_time() >= kMaxCorruptionDuration;
   if (error.code == ErrorCode::kNoSpace) {
     Status status =
         co_await layout.get_fault_reporter().report_server(server_id, ServerFault::kFull);
@@ -45,7 +53,8 @@ Task<Status> prepare_write_retry(Layout& layout, ServerId server_id, Error error
          !layout.may_keep_waiting(backoff, "space", status.error().message))) {
       co_return status;
     }
-  } else if (error.code == ErrorCode::kIo || (link.is_unreachable() && !monitor.is_congested()) ||
+  } else if (error.code == ErrorCode::kIo || has_corrupting_link ||
+             (link.is_unreachable() && !monitor.is_congested()) ||
              (is_late && monitor.is_slow_at_server(link))) {
     layout.get_fault_reporter().report_failed_server(server_id, ServerFault::kFailed);
   }
