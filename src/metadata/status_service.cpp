@@ -249,6 +249,9 @@ std::string StatusService::describe_problem(const RegisteredServer& server, bool
   if (server.health == Health::kConnecting) return "it is connecting";
   if (server.health == Health::kDown) return server.down_reason;
   if (!is_up) return "it does not answer";
+  if (term_.runtime.get_time() < server.address_conflict_until) {
+    return "two processes claim its name and address; stop the one that clients do not reach";
+  }
   for (const pb::DiskStatus& disk : server.report.disks()) {
     if (disk.state() == pb::DISK_FAILED) return "one of its disks has failed";
     if (disk.state() == pb::DISK_STALLED) return "one of its disks has stalled";
@@ -257,6 +260,9 @@ std::string StatusService::describe_problem(const RegisteredServer& server, bool
   if (probes_.has_unverified_disk(server.id)) return "one of its disks has failed a check";
   if (server.report.is_full()) return "it is full";
   if (term_.runtime.get_time() < server.slow_until) return "it is slower than the others";
+  if (term_.runtime.get_time() < server.unusable_source_until) {
+    return "other data servers cannot copy from it";
+  }
   if (term_.runtime.get_time() < server.suspected_until) return "a client cannot reach it";
   if (!term_.state.get_server(server.id).is_draining() &&
       repair_.get_stall_detector().has_stalled(server.id)) {

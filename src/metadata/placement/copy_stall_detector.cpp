@@ -13,8 +13,13 @@ constexpr Duration kStallTimeout = 10s;
 }  // namespace
 
 CopyStallDetector::CopyStallDetector(Term& term, const DataServers& servers,
-                                     const ReplicaTracker& tracker, Callback on_stall)
-    : term_(term), servers_(servers), tracker_(tracker), on_stall_(std::move(on_stall)) {
+                                     const ReplicaTracker& tracker, Callback on_target_stall,
+                                     Callback on_source_stall)
+    : term_(term),
+      servers_(servers),
+      tracker_(tracker),
+      on_target_stall_(std::move(on_target_stall)),
+      on_source_stall_(std::move(on_source_stall)) {
   scope_.spawn(check_copies());
 }
 
@@ -23,6 +28,10 @@ bool CopyStallDetector::has_stalled(ServerId server_id, Duration period) const {
   const RegisteredServer& server = servers_.get_server(server_id);
   return stall_time != nullptr && term_.runtime.get_time() - *stall_time < period &&
          std::max(server.last_copy_time, server.health_change_time) < *stall_time;
+}
+
+bool CopyStallDetector::is_source(const ReplicaPlacement& replica) const {
+  return replica.state == pb::REPLICA_IN_SYNC && servers_.get_server(replica.server_id).is_up();
 }
 
 // A rate-limited copy is idle between two transfers.
@@ -39,12 +48,12 @@ Duration CopyStallDetector::get_stall_timeout(const File& file,
 // A copy may be queued behind others of its server, so the progress of any of them counts.
 std::map<ServerId, Duration> CopyStallDetector::list_idle_targets(const File& file) const {
   const LocalTime min_copy_time = term_.runtime.get_time() - kCopyStallCheckInterval;
-  const auto is_source = [&](const ReplicaPlacement& replica) {
-    return replica.state == pb::REPLICA_IN_SYNC && servers_.get_server(replica.server_id).is_up();
-  };
   std::map<ServerId, Duration> timeouts;
   for (const auto& [index, stripe] : file.placement.stripes.get_explicit_stripes()) {
-    if (!has_enough_sources(file.placement.scheme, stripe.replicas, is_source)) continue;
+    if (!has_enough_sources(file.placement.scheme, stripe.replicas,
+                            std::bind_front(&CopyStallDetector::is_source, this))) {
+      continue;
+    }
     for (const ReplicaPlacement& replica : stripe.replicas) {
       const RegisteredServer& server = servers_.get_server(replica.server_id);
       if (replica.state == pb::REPLICA_SYNCING && server.is_up() &&
@@ -56,6 +65,39 @@ std::map<ServerId, Duration> CopyStallDetector::list_idle_targets(const File& fi
     }
   }
   return timeouts;
+}
+
+std::optional<ServerId> CopyStallDetector::find_only_source(const File& file,
+                                                            ServerId target_id) const {
+  if (file.placement.scheme.is_erasure_coded()) return std::nullopt;
+  std::optional<ServerId> source_id;
+  for (const auto& [index, stripe] : file.placement.stripes.get_explicit_stripes()) {
+    const ReplicaPlacement* target = find_replica(stripe, target_id);
+    if (target == nullptr || target->state != pb::REPLICA_SYNCING) continue;
+    for (const ReplicaPlacement& replica : stripe.replicas) {
+      if (!is_source(replica)) continue;
+      if (source_id.value_or(replica.server_id) != replica.server_id) return std::nullopt;
+      source_id = replica.server_id;
+    }
+  }
+  return source_id;
+}
+
+void CopyStallDetector::record_stall(const File& file, ServerId target_id) {
+  const LocalTime now = term_.runtime.get_time();
+  const std::optional<ServerId> source_id = find_only_source(file, target_id);
+  // Once the source is marked, a further stall counts against the target again.
+  if (source_id && now >= servers_.get_server(*source_id).unusable_source_until) {
+    const SourceStall previous = std::exchange(source_stalls_[*source_id], {target_id, now});
+    if (previous.target_id != 0 && now - previous.time < kAvoidanceDuration &&
+        servers_.get_server(previous.target_id).domain_index !=
+            servers_.get_server(target_id).domain_index) {
+      stall_times_.erase(previous.target_id);
+      return on_source_stall_(file, *source_id);
+    }
+  }
+  stall_times_[target_id] = now;
+  on_target_stall_(file, target_id);
 }
 
 Task<> CopyStallDetector::check_copies() {
@@ -76,8 +118,7 @@ Task<> CopyStallDetector::check_copies() {
         if (now - idle_time < timeout) {
           idle_times[{id, server_id, timeout}] = idle_time;
         } else {
-          stall_times_[server_id] = now;
-          on_stall_(file, server_id);
+          record_stall(file, server_id);
         }
       }
       if (pacer.count_stripes(count_planned_stripes(file))) co_await pacer.pause_scan();

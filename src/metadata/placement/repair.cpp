@@ -175,6 +175,13 @@ void Repair::reject_stalled_target(const File& file, ServerId server_id) {
   schedule_file(file.id);
 }
 
+// The copies then proceed as if the source were down: a restarted mirror needs no peer.
+void Repair::skip_stalled_source(const File& file, ServerId server_id) {
+  servers_.mark_unusable_source(server_id);
+  if (PlacementHints* hints = find_value(hints_, file.id)) hints->stalled_server_ids.clear();
+  schedule_file(file.id);
+}
+
 void Repair::move_slow_replica(FileId file_id, uint32_t stripe, ServerId server_id) {
   hints_[file_id].slow_replicas.emplace(stripe, server_id);
   schedule_file(file_id);

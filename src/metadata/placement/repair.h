@@ -74,6 +74,7 @@ class Repair {
   // For every file that the client writes.
   void reject_domain(ClientId client_id, uint32_t domain_index);
   void reject_stalled_target(const File& file, ServerId server_id);
+  void skip_stalled_source(const File& file, ServerId server_id);
   void move_slow_replica(FileId file_id, uint32_t stripe, ServerId server_id);
   // True for repair_delay from the first call on, if `file` is erasure-coded and has writers. Every
   // commit would wait for a new shard, whose server receives data_shard_count times its size.
@@ -123,7 +124,8 @@ class Repair {
   // For pending stripes. Cached for as long, because every rank of a job may retry its grant.
   std::map<FileId, Status> grant_refusals_;
   CopyStallDetector stall_detector_{term_, servers_, tracker_,
-                                    std::bind_front(&Repair::reject_stalled_target, this)};
+                                    std::bind_front(&Repair::reject_stalled_target, this),
+                                    std::bind_front(&Repair::skip_stalled_source, this)};
   SlowServerDetector slow_server_detector_{term_, servers_,
                                            std::bind_front(&Repair::move_slow_replica, this)};
   TaskScope scope_;

@@ -243,7 +243,8 @@ void ReplicaTracker::record_sync(const File& file, uint32_t stripe, ServerId ser
   // A copy round skips the peers that are down at its start, even if they are up at its report.
   const LocalTime start_time = get_progress(file.id, stripe, server_id).sync_start_time;
   const auto may_be_skipped = [&](const ReplicaPlacement& peer) {
-    return servers_.get_server(peer.server_id).health_change_time > start_time;
+    const RegisteredServer& source = servers_.get_server(peer.server_id);
+    return std::max(source.health_change_time, source.unusable_source_until) > start_time;
   };
   const bool has_copied_from_source = has_enough_sources(
       scheme, placement.replicas,

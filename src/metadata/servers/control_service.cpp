@@ -39,6 +39,14 @@ bool may_previous_process_run(const stored::Server& previous,
           request.first_boot_id() != previous.first_boot_id());
 }
 
+// An equal address is no evidence by itself, because a replacement may take over the host name. An
+// empty disk cannot be that of a machine which has been replaced.
+bool is_restart(const stored::Server& previous, const pb::Register::Request& request) {
+  if (request.last_boot_id() != 0 && request.last_boot_id() == previous.boot_id()) return true;
+  return request.address() == previous.address() &&
+         (request.cluster_id() == 0 || request.first_boot_id() == previous.first_boot_id());
+}
+
 }  // namespace
 
 Task<Status> ControlService::check_server_name(const pb::Register::Request& request) {
@@ -60,10 +68,8 @@ Task<Status> ControlService::check_server_name(const pb::Register::Request& requ
     if (!server.is_connected()) {
       // Another machine must not overtake the owner of the name while that reconnects, as after a
       // failover. It may be the one that the owner has replaced.
-      const bool is_restart =
-          request.address() == stored.address() ||
-          (request.last_boot_id() != 0 && request.last_boot_id() == stored.boot_id());
-      if (is_restart || server.health != Health::kConnecting) co_return check_new_owner(request);
+      if (is_restart(stored, request) || server.health != Health::kConnecting)
+        co_return check_new_owner(request);
       co_return make_error(ErrorCode::kRetryLater, "the data server {} at {} may still reconnect",
                            request.name(), stored.address());
     }
@@ -73,6 +79,7 @@ Task<Status> ControlService::check_server_name(const pb::Register::Request& requ
     }
     probed_channel = server.channel;
     if (co_await probe_data_server(probed_channel, timeout)) {
+      if (request.address() == stored.address()) servers_.record_address_conflict(*server_id);
       co_return make_error(ErrorCode::kNotPermitted,
                            "the name {} belongs to the data server that runs at {}; give the one "
                            "at {} a unique `name`",

@@ -13,6 +13,8 @@ namespace {
 
 // New files wait at most this long for a minority of servers to register in a new term.
 constexpr Duration kMinorityRegistrationWait = 1s;
+// A refused process retries, or is restarted, within seconds.
+constexpr Duration kAddressConflictDuration = 15s;
 
 }  // namespace
 
@@ -162,6 +164,16 @@ ClusterTime DataServers::record_heartbeat(ServerId id, pb::Heartbeat::Request& r
     server.serve_until = std::max(server.serve_until, term_.issue_expiry());
   }
   return server.serve_until;
+}
+
+void DataServers::record_address_conflict(ServerId id) {
+  servers_[id - 1].address_conflict_until = term_.runtime.get_time() + kAddressConflictDuration;
+}
+
+void DataServers::mark_unusable_source(ServerId id) {
+  spdlog::warn("other data servers cannot copy from {}; check that they reach it",
+               term_.state.get_server(id).name());
+  servers_[id - 1].unusable_source_until = term_.runtime.get_time() + kAvoidanceDuration;
 }
 
 void DataServers::handle_closed_channel(const rpc::Channel& channel) {

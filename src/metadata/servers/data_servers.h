@@ -38,6 +38,9 @@ class DataServers {
   Result<ServerId> identify_server(const rpc::Channel& channel) const;
   // Updates the server's health and returns its new serve_until. Clears the lists of `request`.
   ClusterTime record_heartbeat(ServerId id, pb::Heartbeat::Request& request);
+  // For a refused REGISTER with the name and the address of a server that runs.
+  void record_address_conflict(ServerId id);
+  void mark_unusable_source(ServerId id);
   void handle_closed_channel(const rpc::Channel& channel);
   FailureDetector& get_failure_detector() { return failure_detector_; }
   [[nodiscard]] bool is_in_outage() const { return failure_detector_.is_in_outage(); }

@@ -34,7 +34,10 @@ struct RegisteredServer {
   LocalTime suspected_until;      // A client could not reach it.
   LocalTime slow_until;           // Written replicas have left it for its slowness.
   LocalTime last_copy_time;       // The last heartbeat that showed progress of its copies.
-  bool has_empty_disk = false;    // It started without data, and has not been absent since.
+  // Another process has claimed its name and its address, so clients may reach the wrong one.
+  LocalTime address_conflict_until;
+  LocalTime unusable_source_until;  // Copies from it have stalled, so its peers deem it down.
+  bool has_empty_disk = false;      // It started without data, and has not been absent since.
   // While kDown: health_change_time, or the end of a later outage of the cluster.
   LocalTime repair_delay_start_time;
   LocalTime ignores_reports_until;  // Its own absence explains the clients' failures.

@@ -472,7 +472,10 @@ size_t UpdateStream::encode_file(ServerId server_id, FileId storage_id, pb::File
                           file->get_replica_count());
     for (const ReplicaPlacement& peer : stripe.replicas) {
       if (&peer == replica) continue;
-      *message.add_peers() = servers_.encode_address(peer.server_id);
+      pb::ServerAddress& address = *message.add_peers() = servers_.encode_address(peer.server_id);
+      if (term_.runtime.get_time() < servers_.get_server(peer.server_id).unusable_source_until) {
+        address.set_is_up(false);
+      }
       if (has_shards) message.add_peer_shard_indexes(peer.shard_index);
     }
     if (replica->state == pb::REPLICA_SYNCING && !file->writer_ids.empty()) {

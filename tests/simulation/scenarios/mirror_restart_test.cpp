@@ -8,8 +8,12 @@ constexpr uint64_t kMirroredFileSize = 32 * kMiB;
 
 class MirrorRestartScenario : public testing::Test {
  protected:
-  static ClusterOptions make_options() {
-    ClusterOptions options{.data_server_count = 4};
+  explicit MirrorRestartScenario(size_t server_count = 4)
+      : cluster(simulator, make_options(server_count)) {}
+
+  static ClusterOptions make_options(size_t server_count) {
+    ClusterOptions options;
+    options.data_server_count = server_count;
     options.metadata.stripe_unit = kMiB;
     return options;
   }
@@ -40,7 +44,7 @@ class MirrorRestartScenario : public testing::Test {
   }
 
   Simulator simulator{1};
-  Cluster cluster{simulator, make_options()};
+  Cluster cluster;
   std::shared_ptr<client::File> file;
   std::vector<DataMachine*> mirrors;
   std::vector<DataMachine*> spares;
@@ -81,6 +85,29 @@ TEST_F(MirrorRestartScenario, DisksCanBeReplacedInTurnBeforeTheFirstCommit) {
     ASSERT_THAT(cluster.wait_until_healthy(60s), is_ok());
   }
 }
+
+// The parameters are the number of data servers, and the seconds until a failover, if not 0.
+class IsolatedSourceScenario : public MirrorRestartScenario,
+                               public testing::WithParamInterface<std::pair<size_t, int>> {
+ protected:
+  IsolatedSourceScenario() : MirrorRestartScenario(GetParam().first) {}
+};
+
+TEST_P(IsolatedSourceScenario, RestartOfTheOtherMirrorBlocksNoCommit) {
+  for (const auto& server : cluster.get_data_machines()) {
+    if (server.get() == mirrors[1]) continue;
+    cluster.get_network().set_blocked(server->get_node(), mirrors[1]->get_node(), true);
+    cluster.get_network().set_blocked(mirrors[1]->get_node(), server->get_node(), true);
+  }
+  mirrors[0]->crash_process();
+  mirrors[0]->start_process();
+  simulator.run_for(std::chrono::seconds(GetParam().second));
+  if (GetParam().second > 0) cluster.find_active_server()->crash_process();
+}
+
+INSTANTIATE_TEST_SUITE_P(Clusters, IsolatedSourceScenario,
+                         testing::ValuesIn(std::vector<std::pair<size_t, int>>{
+                             {4, 0}, {4, 15}, {4, 23}, {4, 25}, {200, 0}}));
 
 class StalledMergeScenario : public MirrorRestartScenario {
  protected:
