@@ -51,9 +51,9 @@ struct ReplicaSearch {
   std::set<std::string> unavailable_names;  // Servers that may have a replica.
 
   void add_result(const std::string& server_name, const Inspection& inspection) {
-    if (!inspection) {
+    if (!inspection && inspection.error().code != ErrorCode::kDataLost) {
       unavailable_names.insert(server_name);
-    } else if (inspection->reply.exists()) {
+    } else if (!inspection || inspection->reply.exists()) {
       holder_names.insert(server_name);
     }
   }

@@ -1,11 +1,22 @@
 // `leasefs metadata-server`.
 #include "cli/metadata_settings.h"
 #include "etcd/store/store.h"
+#include "protocol/link.pb.h"
+#include "rpc/channel.h"
 #include "system/forked_computation.h"
 #include "system/users.h"
 
 namespace leasefs::cli {
 namespace {
+
+// A new connection also tests the handshake, which needs equal keys and `encryption`.
+Task<Status> probe_metadata_server(ServerProcess& process, std::string address, Duration timeout) {
+  const rpc::ChannelPointer channel =
+      rpc::Channel::create(process.get_runtime(), process.get_network().connect(address), nullptr);
+  const auto response = co_await channel->call<pb::Probe>({}, timeout);
+  if (!has_error(response, ErrorCode::kNotActive)) CO_RETURN_IF_ERROR(response);
+  co_return Status();
+}
 
 class MetadataServerCommand {
  public:
@@ -21,7 +32,8 @@ class MetadataServerCommand {
     etcd::EtcdClient client(process->get_runtime(), metadata_.etcd_endpoints, credentials);
     etcd::Store store(client);
     store.start_monitors();
-    store.start_health_monitor(options.name);
+    store.start_health_monitor(options.name, options.advertised_address,
+                               std::bind_front(probe_metadata_server, std::ref(*process)));
     options.ticket_key = process->get_ticket_key();
     options.look_up_groups = system::look_up_groups;
     options.journal.start_capture =

@@ -34,7 +34,7 @@ class Journal::Implementation {
     scope_.spawn(run_roles());
   }
 
-  [[nodiscard]] const Store& get_store() const { return store_; }
+  [[nodiscard]] Store& get_store() const { return store_; }
   Leader& get_leader() {
     LEASEFS_CHECK(leader_.has_value());
     return *leader_;
@@ -184,6 +184,10 @@ uint64_t Journal::get_pending_bytes() const {
 
 StoreHealth Journal::get_store_health() const {
   return implementation_->get_store().get_health();
+}
+
+Task<> Journal::verify_store_health() {
+  return implementation_->get_store().verify_health();
 }
 
 StoreUsage Journal::get_store_usage() const {

@@ -91,6 +91,7 @@ class Journal {
   [[nodiscard]] uint64_t get_pending_bytes() const;
   [[nodiscard]] StoreUsage get_store_usage() const;
   [[nodiscard]] StoreHealth get_store_health() const;
+  Task<> verify_store_health();
 
  private:
   class Implementation;

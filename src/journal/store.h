@@ -52,12 +52,13 @@ struct ServerReport {
   std::string version;
   uint64_t term = 0;
   int64_t leader_time = 0;
+  std::string problem;  // Why a client could not connect to it.
 };
 
 struct StoreMember {
   std::string address;
   std::string version;
-  bool is_voting = false;  // It has replied, knows a leader, and is no learner.
+  bool is_voting = false;  // It applies the log, knows a leader, and is no learner.
   bool is_leader = false;
   std::string problem;
 };
@@ -103,6 +104,9 @@ class Store {
   virtual void record_progress(uint64_t /*term*/, int64_t /*leader_time*/, bool /*is_leader*/) {}
   // A recent measurement, which only the leader keeps current.
   [[nodiscard]] virtual StoreHealth get_health() const { return {}; }
+  // Waits until each member and server that get_health() shows without a problem has passed a probe
+  // that was sent after this call.
+  virtual Task<> verify_health() { co_return; }
 };
 
 }  // namespace leasefs::journal

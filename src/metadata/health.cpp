@@ -17,6 +17,7 @@ constexpr size_t kMaxListedSubjectCount = 5;
 
 constexpr ProblemKind kRestoring{"restoring", pb::SEVERITY_ERROR};
 constexpr ProblemKind kUnreadableStripes{"unreadable_stripes", pb::SEVERITY_ERROR};
+constexpr ProblemKind kLostBytes{"lost_bytes", pb::SEVERITY_ERROR};
 constexpr ProblemKind kNoDataServer{"no_data_server", pb::SEVERITY_ERROR};
 constexpr ProblemKind kMetadataFull{"metadata_full", pb::SEVERITY_ERROR};
 constexpr ProblemKind kDiskFailed{"disk_failed", pb::SEVERITY_ERROR};
@@ -36,7 +37,8 @@ constexpr std::array kProblemKinds{
     kRestoring,       kUnreadableStripes,  kNoDataServer,       kMetadataFull,
     kDiskFailed,      kDataServerDown,     kDataServerImpaired, kDataServerNearlyFull,
     kDegradedStripes, kIncompleteFiles,    kNoStandby,          kMetadataServerDown,
-    kMixedVersions,   kEtcdMemberImpaired, kMetadataNearlyFull, kBackupOverdue};
+    kMixedVersions,   kEtcdMemberImpaired, kMetadataNearlyFull, kBackupOverdue,
+    kLostBytes};
 
 void add_problem(pb::GetStatus::Reply& status, ProblemKind kind, std::string description) {
   pb::HealthProblem& problem = *status.add_problems();
@@ -62,9 +64,17 @@ bool has_unusable_disk(const pb::DataServerStatus& server) {
   });
 }
 
+// A disk that is in use has no other `problem`.
+bool has_lost_bytes(const pb::DataServerStatus& server) {
+  return std::ranges::any_of(server.disks(), [](const pb::DiskStatus& disk) {
+    return disk.state() != pb::DISK_FAILED && !disk.problem().empty();
+  });
+}
+
 void check_data_servers(pb::GetStatus::Reply& status) {
   std::vector<std::string> down;
   std::vector<std::string> with_failed_disks;
+  std::vector<std::string> with_lost_bytes;
   std::vector<std::string> impaired;
   std::vector<std::string> nearly_full;
   size_t up_count = 0;
@@ -72,6 +82,7 @@ void check_data_servers(pb::GetStatus::Reply& status) {
     if (server.state() == "drained") continue;
     const std::string subject = fmt::format("{} ({})", server.name(), server.problem());
     if (has_unusable_disk(server)) with_failed_disks.push_back(server.name());
+    if (has_lost_bytes(server)) with_lost_bytes.push_back(server.name());
     if (server.state() == "down") {
       down.push_back(subject);
       continue;
@@ -86,6 +97,10 @@ void check_data_servers(pb::GetStatus::Reply& status) {
   if (up_count == 0) add_problem(status, kNoDataServer, "no data server is up");
   add_subject_problem(status, kDiskFailed, "data servers with a failed or stalled disk",
                       with_failed_disks);
+  add_subject_problem(status, kLostBytes,
+                      "`leasefs fsck` lists the files with bytes that are corrupt on every "
+                      "replica; their data servers",
+                      with_lost_bytes);
   add_subject_problem(status, kDataServerDown, "data servers that are down", down);
   add_subject_problem(status, kDataServerImpaired, "impaired data servers", impaired);
   add_subject_problem(status, kDataServerNearlyFull,
@@ -126,14 +141,18 @@ void check_metadata_servers(const HealthInputs& inputs, pb::GetStatus::Reply& st
     if (report.name == status.active_metadata_server()) continue;
     const bool is_following = report.term == status.term() &&
                               report.leader_time >= inputs.cluster_time - kMaxStandbyLag.count();
-    add_server(report.name, is_following ? "standby" : "down", report.version);
-    if (!is_following) down.push_back(report.name);
+    add_server(report.name, is_following && report.problem.empty() ? "standby" : "down",
+               report.version);
+    if (!is_following) {
+      down.push_back(fmt::format("{} (it does not follow the journal)", report.name));
+    } else if (!report.problem.empty()) {
+      down.push_back(fmt::format("{} ({})", report.name, report.problem));
+    }
   }
   if (std::cmp_equal(status.metadata_servers_size(), down.size() + 1)) {
     add_problem(status, kNoStandby, "no standby metadata server can take over");
   }
-  add_subject_problem(status, kMetadataServerDown,
-                      "metadata servers that do not follow the journal", down);
+  add_subject_problem(status, kMetadataServerDown, "metadata servers that cannot take over", down);
 }
 
 void check_etcd_members(const HealthInputs& inputs, pb::GetStatus::Reply& status) {
@@ -198,13 +217,20 @@ std::span<const ProblemKind> list_problem_kinds() {
   return kProblemKinds;
 }
 
+uint64_t count_incomplete_files(const State& state) {
+  return std::ranges::count_if(state.incomplete_file_ids, [&](FileId file_id) {
+    const Inode* inode = state.find_inode(file_id);
+    return inode != nullptr && inode->link_count > 0;
+  });
+}
+
 HealthInputs collect_health_inputs(const Term& term) {
   return {.store = term.get_store_health(),
           .usage = term.get_store_usage(),
           .cluster_time = term.get_time(),
           .wall_time_ns = term.runtime.get_wall_time_ns(),
           .namespace_bytes = estimate_metadata_bytes(term.state),
-          .incomplete_file_count = term.state.incomplete_file_ids.size()};
+          .incomplete_file_count = count_incomplete_files(term.state)};
 }
 
 void add_health(const HealthInputs& inputs, pb::GetStatus::Reply& status) {

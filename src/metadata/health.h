@@ -9,6 +9,7 @@
 
 namespace leasefs::metadata {
 
+struct State;
 class Term;
 
 struct ProblemKind {
@@ -27,6 +28,8 @@ struct HealthInputs {
 };
 
 std::span<const ProblemKind> list_problem_kinds();
+// Counts those that `leasefs fsck` lists. Nobody can accept the loss of a file without a name.
+uint64_t count_incomplete_files(const State& state);
 HealthInputs collect_health_inputs(const Term& term);
 // Adds the metadata servers, the etcd members, the age of the backup and the problems.
 void add_health(const HealthInputs& inputs, pb::GetStatus::Reply& status);

@@ -41,7 +41,9 @@ Task<Result<pb::GetStatus::Reply>> StatusService::get_status(
   if (request.list_clients() && caller.is_confined()) {
     co_return make_error(ErrorCode::kNotPermitted, "a per-user key cannot list the clients");
   }
-  pb::GetStatus::Reply reply = build_status(co_await probes_.find_silent_servers());
+  const absl::flat_hash_set<ServerId> silent_ids = co_await probes_.find_silent_servers();
+  co_await term_.verify_store_health();
+  pb::GetStatus::Reply reply = build_status(silent_ids);
   if (request.list_clients()) list_clients(reply);
   co_return reply;
 }
@@ -333,7 +335,7 @@ void StatusService::update_gauges() {
   set_gauge(metrics.clients, leases_.count_clients());
   set_gauge(metrics.layouts, term_.state.layouts.size() + term_.soft_layouts.get_count());
   set_gauge(metrics.inodes, term_.state.inodes.size());
-  set_gauge(metrics.incomplete_files, term_.state.incomplete_file_ids.size());
+  set_gauge(metrics.incomplete_files, count_incomplete_files(term_.state));
   set_gauge(metrics.data_servers_up, servers_.count_servers(Health::kUp));
   const pb::GetStatus::Reply status = build_status({});
   metrics.data_servers_down.set_value(

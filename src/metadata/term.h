@@ -35,6 +35,7 @@ class Term {
   [[nodiscard]] journal::StoreHealth get_store_health() const {
     return journal_.get_store_health();
   }
+  Task<> verify_store_health() { return journal_.verify_store_health(); }
   [[nodiscard]] bool has_leader_lease() const { return journal_.has_leader_lease(); }
   [[nodiscard]] LocalTime get_leader_lease_end() const { return journal_.get_leader_lease_end(); }
   // Returns null unless the leader lease holds, so that the durable state is the current one.

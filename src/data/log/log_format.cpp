@@ -39,8 +39,11 @@ struct StoredCondition {
   static constexpr uint32_t kMagic = make_magic("LFSC");
   static constexpr size_t kOffset = 128;
 
+  static constexpr uint32_t kHasDamage = 1;
+  static constexpr uint32_t kHasLostBytes = 2;
+
   HeaderPrefix prefix;
-  uint32_t has_damage;
+  uint32_t flags;
   uint64_t stored_bytes;
 };
 
@@ -140,8 +143,9 @@ Buffer encode_log_header(const LogHeader& header) {
   write_header(StoredSegmentSummary{.segment_count = static_cast<uint32_t>(header.segment_count),
                                     .max_reclaimable_bytes = header.max_reclaimable_bytes},
                block.data() + StoredSegmentSummary::kOffset);
-  write_header(StoredCondition{.has_damage = header.has_damage ? 1U : 0U,
-                               .stored_bytes = header.stored_bytes},
+  const uint32_t flags = (header.has_damage ? StoredCondition::kHasDamage : 0) |
+                         (header.has_lost_bytes ? StoredCondition::kHasLostBytes : 0);
+  write_header(StoredCondition{.flags = flags, .stored_bytes = header.stored_bytes},
                block.data() + StoredCondition::kOffset);
   return block;
 }
@@ -169,7 +173,8 @@ Result<LogHeader> decode_log_header(std::string_view bytes) {
                    .segment_count = summary.segment_count,
                    .max_reclaimable_bytes = summary.max_reclaimable_bytes,
                    .stored_bytes = condition.stored_bytes,
-                   .has_damage = condition.has_damage != 0};
+                   .has_damage = (condition.flags & StoredCondition::kHasDamage) != 0,
+                   .has_lost_bytes = (condition.flags & StoredCondition::kHasLostBytes) != 0};
 }
 
 EncodedEntry::EncodedEntry(pb::LogEntry entry, Buffer payload)

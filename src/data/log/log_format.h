@@ -22,8 +22,9 @@ struct LogHeader {
   uint64_t replay_position = kFirstGroupPosition;  // Of the latest manifest.
   uint64_t segment_count = 1;                      // At sealed_size.
   uint64_t max_reclaimable_bytes = 0;              // Likewise.
-  uint64_t stored_bytes = 0;  // Likewise, the total size of the segments; 0 if unknown.
-  bool has_damage = false;    // See ReplicaStore::has_pending_damage().
+  uint64_t stored_bytes = 0;    // Likewise, the total size of the segments; 0 if unknown.
+  bool has_damage = false;      // See ReplicaStore::has_pending_damage().
+  bool has_lost_bytes = false;  // See ReplicaStore::has_lost_bytes().
 
   bool operator==(const LogHeader&) const = default;
 };

@@ -303,7 +303,8 @@ LogHeader LogWriter::make_header(SealedState state) const {
           .segment_count = log_.segments.size(),
           .max_reclaimable_bytes = state.max_reclaimable_bytes,
           .stored_bytes = subtract_saturating(log_.size, released_bytes_),
-          .has_damage = state.has_damage};
+          .has_damage = state.has_damage,
+          .has_lost_bytes = state.has_lost_bytes};
 }
 
 Task<Status> LogWriter::write_header(LogHeader header) {

@@ -21,6 +21,7 @@ class LogWriter {
     uint64_t replay_position = 0;
     uint64_t max_reclaimable_bytes = 0;
     bool has_damage = false;
+    bool has_lost_bytes = false;
   };
 
   // All of `log` must be durable. `on_change` is invoked after a size or the status has changed.

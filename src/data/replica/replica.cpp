@@ -62,6 +62,7 @@ Task<Status> Replica::open_store() {
   }
   // The header may have been unwritable when the last store was unloaded.
   recovered->log.header.has_damage |= has_pending_damage_;
+  recovered->log.header.has_lost_bytes |= has_lost_bytes();
   store_ = std::make_shared<ReplicaStore>(storage, std::move(*recovered), [this] { refresh(); });
   open_log_permit_ = std::move(permit);
   context_.loaded.insert(key_);
@@ -140,6 +141,7 @@ Task<> Replica::remove() {
   version_ = durable_version_ = end_offset_ = 0;
   has_pending_damage_ = has_corrupt_chunks_ = false;
   context_.unreadable.erase(key_);
+  set_has_lost_bytes(false);
   set_stored_bytes(0);
   set_max_reclaimable_bytes(0);
 }
@@ -175,6 +177,7 @@ Task<> Replica::read_sealed_header() {
   if (opened->log.header.stored_bytes == 0 && opened->log.segments.size() > 1) co_return;
   state_ = State::kUnloaded;
   version_ = durable_version_ = opened->log.header.sealed_version;
+  set_has_lost_bytes(opened->log.header.has_lost_bytes);
   set_max_reclaimable_bytes(opened->log.header.max_reclaimable_bytes);
 }
 
@@ -210,6 +213,10 @@ void Replica::refresh() {
     // The next seal records the change.
     if (has_pending_damage_ != store_->has_pending_damage()) {
       has_pending_damage_ = store_->has_pending_damage();
+      schedule_maintenance();
+    }
+    if (has_lost_bytes() != store_->has_lost_bytes()) {
+      set_has_lost_bytes(store_->has_lost_bytes());
       schedule_maintenance();
     }
     has_corrupt_chunks_ = store_->get_corrupt_chunk_count() > 0;
@@ -280,6 +287,14 @@ void Replica::publish_state() {
 
 void Replica::set_stored_bytes(uint64_t stored_bytes) {
   context_.storage.record_resize(std::exchange(stored_bytes_, stored_bytes), stored_bytes);
+}
+
+void Replica::set_has_lost_bytes(bool has_lost_bytes) {
+  if (has_lost_bytes) {
+    context_.with_lost_bytes.insert(key_);
+  } else {
+    context_.with_lost_bytes.erase(key_);
+  }
 }
 
 void Replica::set_pending_bytes(uint64_t byte_count) {
@@ -369,7 +384,7 @@ bool Replica::needs_copy() const {
     return false;
   }
   return is_behind() || needs_copy_round_ || has_pending_damage_ || !confirm_requests_.empty() ||
-         (store_ && store_->get_corrupt_chunk_count() > 0);
+         (store_ && (store_->get_corrupt_chunk_count() > 0 || store_->needs_verification()));
 }
 
 bool Replica::is_copy_urgent() const {

@@ -20,11 +20,12 @@ struct ReplicaContext {
   // One permit for each loaded store. A task that holds a store must not load another of this disk.
   Semaphore open_logs;
   absl::btree_set<ReplicaKey> loaded;
-  absl::btree_set<ReplicaKey> evicting;      // Their memory is needed, so they admit no request.
-  absl::btree_set<ReplicaKey> unreported;    // Their report has changed since it was taken.
-  absl::btree_set<ReplicaKey> unmaintained;  // Loaded or changed since their last maintenance.
-  absl::btree_set<ReplicaKey> unreadable;    // See ReplicaStore::has_unreadable_chunks().
-  uint64_t urgent_copy_count = 0;            // The completed transfers of urgent copies.
+  absl::btree_set<ReplicaKey> evicting;         // Their memory is needed, so they admit no request.
+  absl::btree_set<ReplicaKey> unreported;       // Their report has changed since it was taken.
+  absl::btree_set<ReplicaKey> unmaintained;     // Loaded or changed since their last maintenance.
+  absl::btree_set<ReplicaKey> unreadable;       // See ReplicaStore::has_unreadable_chunks().
+  absl::btree_set<ReplicaKey> with_lost_bytes;  // See ReplicaStore::has_lost_bytes().
+  uint64_t urgent_copy_count = 0;               // The completed transfers of urgent copies.
   // Loaded or not, with more than min_garbage_bytes that reclaiming might free.
   absl::btree_set<ReplicaKey> reclaimable;
   uint64_t min_garbage_bytes = kMiB;
@@ -151,6 +152,7 @@ class Replica {
   [[nodiscard]] bool has_corrupt_chunks() const {
     return has_corrupt_chunks_ || has_pending_damage_;
   }
+  [[nodiscard]] bool has_lost_bytes() const { return context_.with_lost_bytes.contains(key_); }
   [[nodiscard]] bool has_failed() const;
   [[nodiscard]] uint64_t get_stored_bytes() const { return stored_bytes_; }
   // What a copy of the replica would store: as far as is known, without garbage.
@@ -185,6 +187,7 @@ class Replica {
   // Moves from kUnread to kUnloaded if the log is sealed.
   Task<> read_sealed_header();
   void release_store();
+  void set_has_lost_bytes(bool has_lost_bytes);
   void set_pending_bytes(uint64_t byte_count);
   void set_max_reclaimable_bytes(uint64_t byte_count);
   void set_stored_bytes(uint64_t stored_bytes);

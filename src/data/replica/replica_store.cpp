@@ -83,6 +83,8 @@ ReplicaStore::ReplicaStore(Storage& storage, RecoveredReplica recovered,
       corrupt_region_count_(recovered.corrupt_region_count),
       has_new_damage_(recovered.has_missing_bytes && index_->has_lost_extents()),
       needs_verification_(recovered.log.header.has_damage),
+      has_lost_bytes_(recovered.log.header.has_lost_bytes),
+      has_unlocated_loss_(has_lost_bytes_),
       index_mutex_(storage.get_runtime(), 1),
       manifest_mutex_(storage.get_runtime(), 1),
       records_flushed_(storage.get_runtime()),
@@ -297,7 +299,7 @@ Status ReplicaStore::record_damage(const ReadOutcome& outcome) {
   corrupt_chunks_.insert(outcome.corrupt_chunks.begin(), outcome.corrupt_chunks.end());
   has_unreadable_chunks_ |= outcome.has_read_error;
   if (corrupt_chunks_.size() > known_count) {
-    has_new_damage_ = true;
+    has_new_damage_ |= needs_verification_ || !has_unlocated_loss_;
     spdlog::error("{}", message);
     on_change_();
   }
@@ -439,12 +441,15 @@ Task<Status> ReplicaStore::repair_structure() {
 }
 
 void ReplicaStore::finish_verification() {
-  if (std::exchange(needs_verification_, false)) on_change_();
+  if (!needs_verification()) return;
+  needs_verification_ = has_unlocated_loss_ = false;
+  has_lost_bytes_ &= !corrupt_chunks_.empty();
+  on_change_();
 }
 
 LogWriter::SealedState ReplicaStore::get_sealed_state() const {
   return {durable_version_, manifest_.replay_position, get_max_reclaimable_bytes(),
-          has_pending_damage()};
+          has_pending_damage(), has_lost_bytes_};
 }
 
 Task<std::vector<SegmentUsage>> ReplicaStore::measure_segments() {
@@ -534,6 +539,7 @@ Task<StoredExtents> ReplicaStore::find_corrupt_extents() {
   }
   has_unreadable_chunks_ &= !corrupt_chunks_.empty();
   has_new_damage_ &= !corrupt_chunks_.empty();
+  has_lost_bytes_ &= has_unlocated_loss_ || !corrupt_chunks_.empty();
   on_change_();
   StoredExtents corrupt;
   for (const StoredExtent& extent : *visible) find_corrupt_parts(extent, corrupt);

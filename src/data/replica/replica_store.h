@@ -130,8 +130,16 @@ class ReplicaStore {
   // records it, but not the chunks: a loaded store then needs_verification() to find them again.
   [[nodiscard]] bool has_pending_damage() const { return has_new_damage_ || needs_verification_; }
   // For damage that no replica can repair.
-  void accept_damage() { has_new_damage_ = false; }
-  [[nodiscard]] bool needs_verification() const { return needs_verification_; }
+  void accept_damage() {
+    has_new_damage_ = false;
+    has_lost_bytes_ = true;
+  }
+  // True from accept_damage() until the corrupt chunks are overwritten or repaired. The header
+  // records it too.
+  [[nodiscard]] bool has_lost_bytes() const { return has_lost_bytes_; }
+  [[nodiscard]] bool needs_verification() const {
+    return needs_verification_ || has_unlocated_loss_;
+  }
   // Records that all file data has been read since the store was loaded.
   void finish_verification();
   // Appends the parts of `extent` that lie in known corrupt chunks to `parts`.
@@ -219,6 +227,8 @@ class ReplicaStore {
   bool has_unreadable_chunks_ = false;
   bool has_new_damage_;
   bool needs_verification_;
+  bool has_lost_bytes_;
+  bool has_unlocated_loss_;  // `corrupt_chunks_` lacks the chunks of has_lost_bytes().
   absl::flat_hash_map<BatchId, AppendingBatch, BatchIdHash> appending_batches_;
   Semaphore index_mutex_;
   Semaphore manifest_mutex_;

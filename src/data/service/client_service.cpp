@@ -245,6 +245,10 @@ ClientService::Outcome<pb::InspectReplica> ClientService::handle_inspect_replica
   if (!replica) co_return reply;
   CO_RETURN_IF_ERROR(target.disk->check_responsive());
   CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica->load_store());
+  if (replica->has_lost_bytes()) {
+    co_return make_error(ErrorCode::kDataLost,
+                         "some bytes are corrupt on every replica; rewrite or remove the file");
+  }
   const ReplicaStore::View view = co_await store->get_view();
   reply.set_exists(replica->has_log() || view.version > 0);
   reply.set_readable_version(view.version);

@@ -426,6 +426,9 @@ void DiskManager::encode_disks(pb::Heartbeat::Request& request) const {
     status.set_replica_count(slot.disk->get_replicas().get_replica_count());
     status.set_error_count(storage.get_error_count());
     status.set_unreadable_replica_count(slot.disk->get_replicas().get_context().unreadable.size());
+    if (const size_t count = slot.disk->get_replicas().get_context().with_lost_bytes.size()) {
+      status.set_problem(fmt::format("replicas with lost bytes: {}", count));
+    }
     request.set_capacity_bytes(request.capacity_bytes() + status.capacity_bytes());
     request.set_free_bytes(request.free_bytes() + status.free_bytes());
     request.set_used_bytes(request.used_bytes() + status.used_bytes());

@@ -13,7 +13,7 @@ constexpr Duration kReportInterval = 1s;
 constexpr Duration kHealthPollInterval = 500ms;
 // The standbys report a new term at once, and the status should show that soon.
 constexpr Duration kNewTermPollInterval = 50ms;
-constexpr Duration kMemberReplyTimeout = 2s;
+constexpr Duration kProbeTimeout = 2s;
 
 constexpr const char* kBackupTimeKey = "leasefs-status/backup";
 constexpr const char* kFirstTimeKey = "leasefs-status/first";
@@ -24,8 +24,9 @@ std::string get_report_key(std::string_view server_name) {
   return fmt::format("{}{}", kReportKeyPrefix, server_name);
 }
 
-void update_member(journal::StoreMember& member, const Result<api::GetStatus::Reply>& reply) {
-  member.is_voting = reply && reply->leader_id() != 0 && !reply->is_learner();
+void update_member(journal::StoreMember& member, const Result<api::GetStatus::Reply>& reply,
+                   bool has_applied_log) {
+  member.is_voting = reply && has_applied_log && reply->leader_id() != 0 && !reply->is_learner();
   member.is_leader = member.is_voting && reply->leader_id() == reply->header().member_id();
   if (!reply) {
     member.problem = "it does not answer";
@@ -33,12 +34,19 @@ void update_member(journal::StoreMember& member, const Result<api::GetStatus::Re
   }
   member.version = reply->version();
   member.problem = reply->is_learner() ? "it is catching up" : absl::StrJoin(reply->errors(), "; ");
+  if (!has_applied_log && member.problem.empty()) {
+    member.problem = "it does not apply the log; check its disk and its links to the other members";
+  }
 }
 
 }  // namespace
 
 HealthMonitor::HealthMonitor(EtcdClient& client)
-    : client_(client), runtime_(client.get_runtime()), term_changed_(runtime_) {
+    : client_(client),
+      runtime_(client.get_runtime()),
+      term_changed_(runtime_),
+      member_probes_(client.get_addresses().size()),
+      probe_finished_(runtime_) {
   for (const std::string& address : client.get_addresses()) {
     health_.members.push_back({.address = address, .problem = "it has not answered yet"});
   }
@@ -54,7 +62,8 @@ void HealthMonitor::record_progress(uint64_t term, int64_t leader_time, bool is_
 }
 
 // The leader reports once per term, so that its successors know it.
-Task<> HealthMonitor::publish_reports(std::string server_name) {
+Task<> HealthMonitor::publish_reports(std::string server_name, std::string address) {
+  server_name_ = server_name;
   ServerReport published;
   while (true) {
     if (term_ == published.term()) co_await term_changed_.wait(kReportInterval);
@@ -63,6 +72,7 @@ Task<> HealthMonitor::publish_reports(std::string server_name) {
     }
     ServerReport report;
     report.set_version(get_version());
+    report.set_address(address);
     report.set_term(term_);
     report.set_leader_time(leader_time_);
     TransactionRequest request{
@@ -102,6 +112,7 @@ Task<Status> HealthMonitor::read_reports() {
     if (!report.ParseFromString(pair.value())) report.Clear();
     health_.servers.push_back({pair.key().substr(kReportKeyPrefix.size()), report.version(),
                                report.term(), report.leader_time()});
+    servers_[health_.servers.back().name].address = report.address();
   }
   if (health_.first_time_ns != 0) co_return {};
   health_.first_time_ns = runtime_.get_wall_time_ns();
@@ -112,19 +123,73 @@ Task<Status> HealthMonitor::read_reports() {
   co_return {};
 }
 
-Task<> HealthMonitor::poll_members() {
+Task<> HealthMonitor::poll_peers(ServerProbe probe_server) {
+  probe_server_ = std::move(probe_server);
   while (true) {
     co_await wait_for_next_poll();
-    std::vector<Future<Result<api::GetStatus::Reply>>> replies;
-    replies.reserve(health_.members.size());
-    for (size_t index = 0; index < health_.members.size(); ++index) {
-      replies.push_back(client_.call_member<api::GetStatus>(index, {}, kMemberReplyTimeout));
-    }
-    for (size_t index = 0; index < replies.size(); ++index) {
-      const Result<api::GetStatus::Reply> reply = co_await replies[index];
-      update_member(health_.members[index], reply);
-    }
+    start_probes(++request_number_);
   }
+}
+
+Task<> HealthMonitor::verify_health() {
+  const uint64_t request_number = ++request_number_;
+  while (start_probes(request_number)) co_await probe_finished_.wait();
+}
+
+journal::StoreHealth HealthMonitor::get_health() const {
+  journal::StoreHealth health = health_;
+  for (journal::ServerReport& report : health.servers) {
+    report.problem = servers_.at(report.name).problem;
+  }
+  return health;
+}
+
+bool HealthMonitor::start_probes(uint64_t request_number) {
+  bool is_result_missing = false;
+  const auto start_probe = [&](ProbeState& state, const std::string& problem, Task<> probe) {
+    if (state.finished_request_number >= request_number) return;
+    if (!state.is_running) scope_.spawn(run_probe(state, std::move(probe)));
+    is_result_missing |= state.is_running && problem.empty();
+  };
+  for (size_t index = 0; index < health_.members.size(); ++index) {
+    start_probe(member_probes_[index], health_.members[index].problem, probe_member(index));
+  }
+  for (const journal::ServerReport& report : health_.servers) {
+    if (report.name == server_name_) continue;
+    Server& server = servers_.at(report.name);
+    start_probe(server.probe, server.problem, probe_standby(server));
+  }
+  return is_result_missing;
+}
+
+Task<> HealthMonitor::run_probe(ProbeState& state, Task<> probe) {
+  const uint64_t request_number = request_number_;
+  state.is_running = true;
+  co_await std::move(probe);
+  state = {.finished_request_number = request_number};
+  probe_finished_.notify_all();
+}
+
+// A member answers GetStatus from memory, also while its disk hangs. It answers a linearizable read
+// only once it has stored and applied the leader's log.
+Task<> HealthMonitor::probe_member(size_t index) {
+  api::GetRange::Request request;
+  request.set_key(kFirstTimeKey);
+  auto pending_read = client_.call_member<api::GetRange>(index, request, kProbeTimeout);
+  const auto reply = co_await client_.call_member<api::GetStatus>(index, {}, kProbeTimeout);
+  auto read = co_await pending_read;
+  // A change of the leader fails the reads that are running.
+  if (reply && !read && read.error().code != ErrorCode::kTimeout) {
+    read = co_await client_.call_member<api::GetRange>(index, request, kProbeTimeout);
+  }
+  update_member(health_.members[index], reply, read.has_value());
+}
+
+Task<> HealthMonitor::probe_standby(Server& server) {
+  const Status status = co_await probe_server_(server.address, kProbeTimeout);
+  server.problem =
+      status ? ""
+             : fmt::format("no client can call {}: {}", server.address, status.error().message);
 }
 
 Task<Status> record_backup_time(EtcdClient& client, int64_t wall_time_ns) {

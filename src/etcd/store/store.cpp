@@ -141,11 +141,12 @@ void Store::start_monitors() {
   });
 }
 
-void Store::start_health_monitor(const std::string& server_name) {
+void Store::start_health_monitor(const std::string& server_name, const std::string& address,
+                                 HealthMonitor::ServerProbe probe_server) {
   runtime_.run_locked([&] {
-    scope_.spawn(health_monitor_.publish_reports(server_name));
+    scope_.spawn(health_monitor_.publish_reports(server_name, address));
     scope_.spawn(health_monitor_.poll_reports());
-    scope_.spawn(health_monitor_.poll_members());
+    scope_.spawn(health_monitor_.poll_peers(std::move(probe_server)));
   });
 }
 

@@ -29,6 +29,7 @@ class Store final : public journal::Store {
   void record_progress(uint64_t term, int64_t leader_time, bool is_leader) override {
     health_monitor_.record_progress(term, leader_time, is_leader);
   }
+  Task<> verify_health() override { return health_monitor_.verify_health(); }
   [[nodiscard]] journal::StoreHealth get_health() const override {
     return health_monitor_.get_health();
   }
@@ -37,7 +38,8 @@ class Store final : public journal::Store {
   // with a slow disk is replaced. Call it outside the runtime's callbacks.
   void start_monitors();
   // From now on, get_health() is current, and includes this server as `server_name`.
-  void start_health_monitor(const std::string& server_name);
+  void start_health_monitor(const std::string& server_name, const std::string& address,
+                            HealthMonitor::ServerProbe probe_server);
 
   // Returns 0 for an empty journal. Asks every member, because a damaged one may apply no appends.
   Task<Result<uint64_t>> read_last_index();
