@@ -247,6 +247,10 @@ Fixed; an entry names any part that remains:
 - [Killing a job created a replica on every stripe of its files](bugs/aborts-create-replicas.md)
 - [Commands and the library bypassed access checks](bugs/commands-bypass-access-checks.md)
 - [A server whose link dropped large packets blocked every write to it](bugs/large-packets-dropped.md)
+- [A restart beside a mirror that its peers could not reach blocked commits](bugs/unreachable-copy-source.md)
+- [`status` and `fsck` reported health without evidence](bugs/status-hides-faults.md)
+- [A replaced data server took its name back at a failover](bugs/replaced-server-takes-name.md)
+- [`get` and `put` filled the holes of a file that had been overwritten](bugs/copies-fill-holes.md)
 - [Writing many files at once deadlocked a data server](bugs/open-logs-deadlock.md)
 - [Slow readers of older checkpoints made writes fail](bugs/readers-hold-index-memory.md)
 - [`chmod -R` on a full cluster stopped all reads](bugs/records-on-full-disk-block-reads.md)

@@ -10,6 +10,8 @@ Heartbeats and PINGs passed. The client replaced its silent write channel every 
 
 A write channel that is stuck again before any WRITE has been acknowledged makes the server unreachable for that client, which reports it like any other.
 
-Still open: a server that answers every large WRITE with a checksum error, as behind a defective network card, is not reported. Its effect on an overloaded cluster of 200 servers was not measured.
+A server that answers with checksum errors, as behind a defective network card, is reported too, once the batch has been retried for 2 s.
 
-Test: `test_file_leaves_a_server_that_answers_pings_but_receives_no_payload`.
+The effect on an overloaded cluster of 200 servers was not measured.
+
+Tests: `tests/cluster/test_large_packet_loss.py`.
