@@ -44,3 +44,12 @@ def test_restart_beside_an_isolated_mirror_loses_no_write(
         assert problem == "other data servers cannot copy from it"
         cluster.kill_nodes(isolated)
         assert cluster.start_client().read_file("/file") == 3 * data
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="data servers do not probe each other")
+def test_status_shows_a_server_that_its_peers_cannot_reach(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(data_servers=3, metadata_servers=1, is_partitionable=True)
+    with cluster.firewall.partition(["ds0"], ["ds1", "ds2"]):
+        assert get_server_status(cluster.get_status(), "ds0")["problem"]
