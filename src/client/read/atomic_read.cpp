@@ -11,6 +11,28 @@ constexpr int kHoldToAttemptRatio = 4;
 // A revocation can overtake the reply that grants a hold, so one conflict under a hold proves
 // little.
 constexpr int kMinHeldAttemptCount = 3;
+// Each change of the appender is a new epoch, which can outdate every ticket before it arrives.
+constexpr int kFencedEpochCount = 3;
+constexpr Duration kMaxFencedHoldDuration = 2s;
+
+// Runs beside one attempt. The hold delays the appender's commit, and with it the next epoch.
+Task<> hold_view_while_fenced(Layout& layout) {
+  Runtime& runtime = layout.get_runtime();
+  while (true) {
+    const LocalTime start_time = runtime.get_time();
+    uint64_t epoch = layout.get_epoch();
+    for (int epoch_count = 0; epoch_count < kFencedEpochCount;) {
+      if (!layout.get_status()) co_return;
+      co_await layout.wait_for_change();
+      if (std::exchange(epoch, layout.get_epoch()) != layout.get_epoch()) ++epoch_count;
+    }
+    const Duration duration =
+        std::min(kMinHoldDuration + (runtime.get_time() - start_time), kMaxFencedHoldDuration);
+    if (!co_await layout.refresh(duration)) co_return;
+    const Layout::ViewHold hold(layout);
+    co_await sleep_for(runtime, duration);
+  }
+}
 
 // True if one READ has supplied the result, which the file size has not shortened.
 bool is_single_full_read(const Layout& layout, std::span<const ReadPiece> pieces,
@@ -35,7 +57,10 @@ Task<Result<uint64_t>> read_atomically(Layout& layout, std::span<const ReadPiece
     const uint64_t change_count = view.get_change_count();
     const uint64_t epoch = layout.get_epoch();
     const LocalTime start_time = runtime.get_time();
+    TaskScope fence_scope;
+    if (!hold) fence_scope.spawn(hold_view_while_fenced(layout));
     CO_ASSIGN_OR_RETURN(const uint64_t byte_count, co_await read());
+    fence_scope.cancel_all();
     if (hold) ++held_attempt_count;
     hold.reset();
     // A truncate changes the epoch. A READ after it finds zeros where the earlier view has data.

@@ -117,8 +117,25 @@ Status DirectoryLeases::check_changes(std::initializer_list<const Inode*> inodes
   for (const Inode* inode : directories) {
     if (inode != nullptr && !revoke_listing(inode->get_id())) leased_id = inode->get_id();
   }
+  const auto record_outcome = [&](std::initializer_list<const Inode*> changed, Scope scope) {
+    for (const Inode* inode : changed) {
+      if (inode == nullptr) continue;
+      if (leased_id == 0) {
+        pending_changes_.erase({inode->get_id(), scope});
+      } else {
+        pending_changes_[{inode->get_id(), scope}] = term_.runtime.get_time() + term_.options.lease;
+      }
+    }
+  };
+  record_outcome(inodes, Scope::kDirectory);
+  record_outcome(directories, Scope::kListing);
   if (leased_id == 0) return {};
   return make_error(ErrorCode::kRetryLater, "the leases on inode {} are being revoked", leased_id);
+}
+
+bool DirectoryLeases::has_pending_change(FileId file_id, Scope scope) const {
+  const LocalTime* end_time = find_value(pending_changes_, std::pair(file_id, scope));
+  return end_time != nullptr && term_.runtime.get_time() < *end_time;
 }
 
 // A change time can lie in the future if it is from another server's clock.
@@ -140,11 +157,16 @@ bool DirectoryLeases::may_lease_inode(ClientId client_id, const pb::Attributes& 
   return (S_ISREG(attributes.mode()) || S_ISLNK(attributes.mode())) && !is_too_large &&
          attributes.open_transaction_count() == 0 && attributes.lost_transaction_count() == 0 &&
          !attributes.is_incomplete() && !attributes.may_be_incomplete() &&
-         is_unchanged(attributes.change_time_ns());
+         is_unchanged(attributes.change_time_ns()) &&
+         !has_pending_change(attributes.file_id(), Scope::kDirectory);
 }
 
 bool DirectoryLeases::may_grant(FileId directory_id, Scope scope) const {
   if (leased_inodes_.size() >= kMaxLeasedInodeCount || holder_count_ >= kMaxHolderCount) {
+    return false;
+  }
+  if (has_pending_change(directory_id, Scope::kDirectory) ||
+      (scope == Scope::kListing && has_pending_change(directory_id, scope))) {
     return false;
   }
   const auto is_open = [now = term_.runtime.get_time()](const Holders& holders) {
@@ -248,6 +270,7 @@ Task<> DirectoryLeases::remove_unused_directories() {
     co_await sleep_for(term_.runtime, kDirectoryRemovalInterval);
     cache_leases_.remove_ended_clients();
     const LocalTime now = term_.runtime.get_time();
+    absl::erase_if(pending_changes_, [now](const auto& entry) { return entry.second <= now; });
     const bool is_nearly_full = leased_inodes_.size() > kMaxLeasedInodeCount / 4 * 3 ||
                                 holder_count_ > kMaxHolderCount / 4 * 3;
     const Duration timeout = is_nearly_full ? kDirectoryRemovalInterval : kUnusedTimeout;

@@ -36,7 +36,8 @@ class DirectoryLeases {
 
   // Call it, without a later suspension, before a change of the attributes or names of `inodes`, or
   // of the entries of `directories`. Null pointers are skipped. While a lease covers one of them,
-  // starts the revocations and fails with kRetryLater.
+  // starts the revocations and fails with kRetryLater. None of them is then leased again until the
+  // call succeeds, or for one lease.
   Status check_changes(std::initializer_list<const Inode*> inodes,
                        std::initializer_list<const Inode*> directories);
   Status check_change(const Inode& inode) { return check_changes({&inode}, {}); }
@@ -58,6 +59,7 @@ class DirectoryLeases {
   };
   enum class Scope { kListing, kDirectory, kUnusedDirectory };
 
+  [[nodiscard]] bool has_pending_change(FileId file_id, Scope scope) const;
   [[nodiscard]] bool is_unchanged(int64_t change_time_ns) const;
   [[nodiscard]] bool may_lease_inode(ClientId client_id, const pb::Attributes& attributes,
                                      bool has_listing_lease) const;
@@ -78,6 +80,8 @@ class DirectoryLeases {
   absl::btree_set<ClientId> restricted_client_ids_;
   absl::btree_map<FileId, Directory> directories_;
   absl::btree_set<std::pair<FileId, FileId>> leased_inodes_;  // The inode and the directory.
+  // When the repetition of a refused change is no longer expected. kListing stands for the entries.
+  absl::btree_map<std::pair<FileId, Scope>, LocalTime> pending_changes_;
   TaskScope scope_;
 };
 

@@ -165,6 +165,11 @@ TEST_F(EarlyEvictionScenario, RecallBehindAMigrationRevokesNothing) {
       simulator.run_until([&] { return cluster.get_network().get_held_frame_count() > 0; }, 60s));
   auto recall = start_task(recall_file(), 100ms);
   release_frames();
+  // The holder learns of the migration first.
+  hold_frames<pb::LayoutRecall>(holder, rpc::FrameKind::kRequest);
+  simulator.run_for(kLease / 4);
+  cluster.get_network().set_frame_filter({});
+  cluster.get_network().release_held_frames();
   EXPECT_THAT(run_task(std::move(recall), kLease / 2), is_ok());
   EXPECT_THAT(run_task(std::move(migration)), is_ok());
   expect_saved_write(holder);

@@ -202,9 +202,10 @@ class OverloadTest : public ScarcityTest {
     EXPECT_EQ(get_status().client_count(), kRankCount);
     RecordProperty("space_request_count", std::to_string(space_request_count));
   }
-  static Task<> repeat_stats(ClientMachine& machine) {
+  // Equal requests would share one call.
+  static Task<> repeat_stats(ClientMachine& machine, int index) {
     pb::Stat::Request request;
-    *request.mutable_location() = client::make_location("/missing");
+    *request.mutable_location() = client::make_location(fmt::format("/missing{}", index));
     while (true) std::ignore = co_await machine.get_session()->call(request);
   }
   // Keeps requests of `duration` in all queued at the server.
@@ -213,8 +214,9 @@ class OverloadTest : public ScarcityTest {
     ClientMachine& machine = connect_client();
     set_request_cost(kRequestCost);
     for (int count = 0; count < duration / kRequestCost; ++count) {
-      machine.spawn_task(repeat_stats(machine));
+      machine.spawn_task(repeat_stats(machine, count));
     }
+    simulator.run_for(1s);
   }
 
   std::vector<FilePointer> files;
