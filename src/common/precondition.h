@@ -8,6 +8,8 @@
 
 namespace leasefs {
 
+struct CallOrigin;
+
 // Attach it with Task::set_precondition(). The client checks it before it stamps a write for the
 // caller or sends a request that opens, locks or changes a file or a name, and never for a commit.
 class Precondition {
@@ -24,6 +26,8 @@ class Precondition {
   // Runs on the Runtime. True once the caller has left, so that the operation's wait must not cost
   // another client its lease.
   [[nodiscard]] virtual bool is_abandoned() const { return false; }
+  // When the caller's call began, or null.
+  [[nodiscard]] virtual const CallOrigin* get_origin() const { return nullptr; }
 };
 
 namespace internal {

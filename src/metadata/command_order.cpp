@@ -6,16 +6,7 @@ namespace leasefs::metadata {
 
 // The changes of earlier terms are unknown.
 CommandOrder::CommandOrder(Term& term)
-    : term_(term), loss_time_(term.get_time()), change_times_(kSlotCount, term.get_time()) {
-  term.add_preparer([this](const stored::Record& record) {
-    for (const stored::Mutation& mutation : record.mutations()) {
-      if (mutation.has_add_loss()) loss_time_ = term_.get_time();
-    }
-  });
-  term.add_observer([this](const Effects& effects) {
-    if (!effects.files_with_new_aborts.empty()) loss_time_ = term_.get_time();
-  });
-}
+    : term_(term), loss_time_(term), change_times_(kSlotCount, term.get_time()) {}
 
 ClusterTime& CommandOrder::get_slot(std::string_view subject) {
   return change_times_[compute_crc32c(subject) % kSlotCount];

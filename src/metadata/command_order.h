@@ -3,6 +3,7 @@
 #pragma once
 
 #include "common/checksum.h"
+#include "metadata/loss_time.h"
 #include "metadata/term.h"
 
 namespace leasefs::metadata {
@@ -15,14 +16,15 @@ class CommandOrder {
   // command that still waits then sends it again, with a new time.
   template <typename Request>
   Status admit_request(const Request& request) {
-    ClusterTime& change_time = get_change_time(request);
+    // Only a new loss outdates an ACCEPTLOSS.
+    constexpr bool kAcceptsLoss = std::is_same_v<Request, pb::AcceptLoss::Request>;
+    const ClusterTime change_time = kAcceptsLoss ? loss_time_.get_time() : get_change_time(request);
     if (request.has_send_time() && request.send_time() <= change_time) {
       return make_error(ErrorCode::kRetryLater,
                         "send_time {} precedes another change of the request's subject at {}",
                         request.send_time(), change_time);
     }
-    // Only a new loss outdates an ACCEPTLOSS.
-    if (&change_time != &loss_time_) change_time = term_.get_time();
+    if (!kAcceptsLoss) get_change_time(request) = term_.get_time();
     return {};
   }
 
@@ -76,9 +78,7 @@ class CommandOrder {
   }
   template <typename Request>
   ClusterTime& get_change_time(const Request& request) {
-    if constexpr (std::is_same_v<Request, pb::AcceptLoss::Request>) {
-      return loss_time_;
-    } else if constexpr (requires { request.server_name(); }) {
+    if constexpr (requires { request.server_name(); }) {
       return get_slot(request.server_name());
     } else if constexpr (requires { request.name(); }) {
       return get_slot(request.name());
@@ -91,7 +91,7 @@ class CommandOrder {
   void write_reply(RequestKey key, std::string_view reply);
 
   Term& term_;
-  ClusterTime loss_time_;  // Of the last mark or abort in any file.
+  LossTime loss_time_;
   std::vector<ClusterTime> change_times_;
 };
 

@@ -62,14 +62,27 @@ Task<Result<pb::GetExtendedAttributes::Reply>> InspectionAttributes::get_attribu
 
 Task<Result<pb::SetExtendedAttribute::Reply>> InspectionAttributes::set_attribute(
     const Caller& caller, const pb::SetExtendedAttribute::Request& request) {
-  if (request.name() != kAcceptLossAttribute || !request.has_value()) {
+  const bool accepts_loss = request.name() == kAcceptLossAttribute && request.has_value();
+  if (!accepts_loss && request.name() != kTrashCommandAttribute) {
     co_return commands_.set_attribute(caller, request);
+  }
+  CO_RETURN_IF_ERROR(co_await attributes_.run_command_once(
+      caller, request.location(), accepts_loss ? ChangeScope::kLosses : ChangeScope::kPath,
+      [&] { return run_command(caller, request); }));
+  co_return pb::SetExtendedAttribute::Reply();
+}
+
+Task<Status> InspectionAttributes::run_command(const Caller& caller,
+                                               const pb::SetExtendedAttribute::Request& request) {
+  if (request.name() == kTrashCommandAttribute) {
+    CO_RETURN_IF_ERROR(commands_.set_attribute(caller, request));
+    co_return Status();
   }
   pb::AcceptLoss::Request acceptance;
   *acceptance.mutable_context() = request.context();
   *acceptance.mutable_location() = request.location();
   CO_RETURN_IF_ERROR(co_await incomplete_files_.accept_loss(caller, acceptance));
-  co_return pb::SetExtendedAttribute::Reply();
+  co_return Status();
 }
 
 Result<std::string> InspectionAttributes::read_directory_page(const Caller& caller,

@@ -27,6 +27,7 @@ class InspectionAttributes {
       const Caller& caller, const pb::SetExtendedAttribute::Request& request);
 
  private:
+  Task<Status> run_command(const Caller& caller, const pb::SetExtendedAttribute::Request& request);
   // `cursor` is the part of the attribute's name after its prefix.
   Result<std::string> read_directory_page(const Caller& caller, const pb::Location& location,
                                           const std::string& cursor);

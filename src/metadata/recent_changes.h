@@ -1,33 +1,53 @@
-// When inodes last changed in this term. It keeps the request of a caller that may have been killed
-// from undoing the work of a later program; see journal/bugs/late-request-of-killed-caller.md.
+// Finds the changes that an old request would undo: that of a caller that may have been killed,
+// and that of a late call. See journal/bugs/late-request-of-killed-caller.md and
+// journal/late-calls.md.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include "metadata/loss_time.h"
 #include "metadata/term.h"
 
 namespace leasefs::metadata {
 
-// An inode changes when it gains a name or a writable handle, and with its data or attributes. The
-// times are upper bounds, because inodes share the slots of a table with a fixed size.
+// What a request depends on. Each includes the inodes on its path; see ChangeHistory.
+enum class ChangeScope {
+  kPath,
+  kTree,    // And the inodes below a directory at its end.
+  kLosses,  // And the loss states.
+};
+
 class RecentChanges {
  public:
   explicit RecentChanges(Term& term);
 
-  // True if an inode on the path of `location` may have changed at or after `time`. With
-  // `includes_tree`, so may any inode below a directory at its end.
+  // True if an inode in `scope` of `location` may have changed at or after `time`.
   [[nodiscard]] bool may_have_changed(const pb::Credentials& credentials,
                                       const pb::Location& location, ClusterTime time,
-                                      bool includes_tree) const;
+                                      ChangeScope scope) const;
+  // The same for a change since `origin` by neither its client nor `client_id`. It is exact, except
+  // for a large tree, because the caller cannot repeat the request.
+  [[nodiscard]] bool may_have_foreign_change(const pb::Credentials& credentials,
+                                             const pb::Location& location,
+                                             const pb::CallOrigin& origin, ClientId client_id,
+                                             ChangeScope scope) const;
 
  private:
-  static constexpr size_t kSlotCount = 16'384;
+  using InodeTest = absl::FunctionRef<bool(const Inode&)>;
+  struct PathResult {
+    bool has_changed = false;
+    const Inode* directory = nullptr;  // At the end of the path.
+  };
 
-  // Returns the inode that `mutation` changes, or 0.
-  [[nodiscard]] FileId find_changed_inode(const stored::Mutation& mutation) const;
+  [[nodiscard]] PathResult check_path(const pb::Credentials& credentials,
+                                      const pb::Location& location, InodeTest has_changed) const;
+  [[nodiscard]] bool may_tree_have_changed(const Inode& directory, InodeTest has_changed) const;
 
   const Term& term_;
+  LossTime loss_time_;
+  // In this term. Those of earlier ones count as its start.
   ClusterTime last_change_time_;
   ClusterTime last_directory_rename_time_;
-  std::vector<ClusterTime> change_times_;  // By file id modulo kSlotCount.
 };
 
 }  // namespace leasefs::metadata

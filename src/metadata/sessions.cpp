@@ -30,6 +30,7 @@ Status Sessions::start_request(Caller& caller, const pb::RequestContext& context
   caller.client_id = caller.channel->get_owner_id();
   caller.request_id = context.request_id();
   if (context.has_caller_deadline()) caller.deadline = context.caller_deadline();
+  caller.origin = context.origin();
   RETURN_IF_ERROR(check_channel(caller));
   ClientSession& session = sessions_.at(caller.client_id);
   const Client& client = term_.state.clients.at(caller.client_id);
@@ -100,10 +101,28 @@ Status Sessions::check_caller(const Caller& caller) const {
   return {};
 }
 
+Status Sessions::check_origin(const Caller& caller, const pb::Location& location,
+                              ChangeScope scope) const {
+  const pb::CallOrigin& origin = caller.origin;
+  const bool is_late =
+      origin.client_id() != 0 &&
+      (origin.client_id() != caller.client_id ||
+       term_.state.clients.at(caller.client_id).identity.last_silence_time() >= origin.time());
+  if (!is_late || !recent_changes_.may_have_foreign_change(caller.credentials, location, origin,
+                                                           caller.client_id, scope)) {
+    return {};
+  }
+  return make_error(ErrorCode::kDataLost,
+                    "client {} was silent or evicted during the call, and another client has "
+                    "changed a file or directory of request {} meanwhile",
+                    origin.client_id(), caller.request_id);
+}
+
 Status Sessions::check_deadline(const Caller& caller, const pb::Location& location,
-                                bool includes_tree) const {
-  if (!caller.deadline || !recent_changes_.may_have_changed(caller.credentials, location,
-                                                            *caller.deadline, includes_tree)) {
+                                ChangeScope scope) const {
+  RETURN_IF_ERROR(check_origin(caller, location, scope));
+  if (!caller.deadline ||
+      !recent_changes_.may_have_changed(caller.credentials, location, *caller.deadline, scope)) {
     return {};
   }
   return make_error(ErrorCode::kFenced,

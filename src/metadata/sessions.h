@@ -19,7 +19,8 @@ struct Caller {
   std::optional<uint64_t> outcome;
   FileId outcome_file_id = 0;
   std::optional<ClusterTime> deadline;  // See pb::RequestContext::caller_deadline.
-  bool is_root_squashed = false;        // By the policy of its key, whichever its user.
+  pb::CallOrigin origin;
+  bool is_root_squashed = false;  // By the policy of its key, whichever its user.
 
   // True for the holder of a per-user key; see Confinement.
   [[nodiscard]] bool is_confined() const { return channel->get_peer().user_id.has_value(); }
@@ -61,10 +62,14 @@ class Sessions {
   void finish_request(const Caller& caller, const Error* error);
   // Checks that the request may still take effect. Required after every suspension.
   [[nodiscard]] Status check_caller(const Caller& caller) const;
-  // Fails with kFenced if `location` has changed since the caller's deadline. Call it last
-  // before a record that removes or replaces something there. See RecentChanges.
+  // Fails with kFenced if `location` has changed since the caller's deadline, and as
+  // check_origin() does. Call it last before a record that removes or replaces something there.
   [[nodiscard]] Status check_deadline(const Caller& caller, const pb::Location& location,
-                                      bool includes_tree = false) const;
+                                      ChangeScope scope = ChangeScope::kPath) const;
+  // Fails with kDataLost if the call is late, and another client has changed `location` since it
+  // began; see pb::CallOrigin.
+  [[nodiscard]] Status check_origin(const Caller& caller, const pb::Location& location,
+                                    ChangeScope scope = ChangeScope::kPath) const;
   // Writes `record` together with the request's outcome.
   void write_outcome(const Caller& caller, stored::Record record, uint64_t result_id = 0,
                      FileId file_id = 0);

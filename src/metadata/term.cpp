@@ -59,6 +59,7 @@ void Term::write_record(stored::Record record) {
   for (const auto& preparer : preparers_) preparer(record);
   record.set_format_version(kFormatVersion);
   record.set_wall_time_ns(runtime.get_wall_time_ns());
+  record.set_time(get_time());
   record.set_ticket_horizon(get_ticket_horizon());
   pending_changes_.begin_record(record);
   const Result<Effects> effects = apply_record(mutable_state_, record);

@@ -124,8 +124,9 @@ class DeferredFile final : public File, public std::enable_shared_from_this<Defe
     return forward_call(&File::seek, offset, target);
   }
   Task<Status> sync() override { return forward_call(&File::sync); }
-  Task<Result<std::shared_ptr<const SizePin>>> pin_size(SizePin::RecallHandler on_recall) override {
-    return forward_call(&File::pin_size, std::move(on_recall));
+  Task<Result<std::shared_ptr<const SizePin>>> pin_size(SizePin::RecallHandler on_recall,
+                                                        bool is_optional) override {
+    return forward_call(&File::pin_size, std::move(on_recall), is_optional);
   }
   Task<Status> truncate(uint64_t size, bool grow_only, const pb::RequestContext* context) override {
     return forward_call(&File::truncate, size, grow_only, context);

@@ -244,15 +244,17 @@ Task<Result<std::optional<uint64_t>>> Handle::read_without_commit(
 }
 
 Task<Status> Handle::write(Cursor& cursor, std::span<const WritePiece> pieces, ByteRange range,
-                           LocalTime* return_time) {
-  return is_readable_ ? write_and_keep_copy(cursor, pieces, range, return_time)
-                      : writer_.write(cursor.stream, pieces, range, return_time);
+                           LocalTime* return_time, uint64_t& buffered_count) {
+  return is_readable_ ? write_and_keep_copy(cursor, pieces, range, return_time, buffered_count)
+                      : writer_.write(cursor.stream, pieces, range, return_time, buffered_count);
 }
 
 Task<Status> Handle::write_and_keep_copy(Cursor& cursor, std::span<const WritePiece> pieces,
-                                         ByteRange range, LocalTime* return_time) {
+                                         ByteRange range, LocalTime* return_time,
+                                         uint64_t& buffered_count) {
   const OwnWrites::Change change = own_writes_.begin_change();
-  const Status status = co_await writer_.write(cursor.stream, pieces, range, return_time);
+  const Status status =
+      co_await writer_.write(cursor.stream, pieces, range, return_time, buffered_count);
   if (status) {
     own_writes_.finish_write(change, pieces);
   } else {

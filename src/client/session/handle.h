@@ -94,7 +94,7 @@ class Handle : public std::enable_shared_from_this<Handle> {
   void authorize_stream(DescriptorReads& reads);
   // As the Writer's functions, and keeps copies for later reads.
   Task<Status> write(Cursor& cursor, std::span<const WritePiece> pieces, ByteRange range,
-                     LocalTime* return_time);
+                     LocalTime* return_time, uint64_t& buffered_count);
   Task<Status> write_with_stamps(Cursor& cursor, std::span<const WritePiece> pieces,
                                  ByteRange range, ReservedStamps stamps);
   Task<Result<uint64_t>> append(Cursor& cursor, std::string_view bytes, AppendOptions options);
@@ -117,7 +117,8 @@ class Handle : public std::enable_shared_from_this<Handle> {
   Task<Result<std::optional<uint64_t>>> read_without_commit(Cursor& cursor, DescriptorReads& reads,
                                                             std::span<const ReadPiece> pieces);
   Task<Status> write_and_keep_copy(Cursor& cursor, std::span<const WritePiece> pieces,
-                                   ByteRange range, LocalTime* return_time);
+                                   ByteRange range, LocalTime* return_time,
+                                   uint64_t& buffered_count);
   Task<Status> commit_and_truncate(Cursor& cursor, pb::SetAttributes::Request request);
   [[nodiscard]] Status select_error(const Cursor& cursor, Status status) const;
   void handle_layout_change();

@@ -101,7 +101,7 @@ Task<Status> Layout::synchronize_view(ByteRange range, bool is_for_read) {
 }
 
 Task<Status> Layout::request_segment(ByteRange required, ByteRange desired, pb::Iomode iomode,
-                                     Backoff& backoff, bool accepts_only_writer) {
+                                     Backoff& backoff, bool accepts_only_writer, bool is_optional) {
   if (iomode >= pb::IOMODE_WRITE && has_idle_state()) co_return co_await announce_writes();
   if (is_being_released(required, iomode)) {
     while (get_status() && is_being_released(required, iomode)) co_await wait_for_change();
@@ -131,6 +131,7 @@ Task<Status> Layout::request_segment(ByteRange required, ByteRange desired, pb::
   pb::LayoutGet::Request request;
   request.set_iomode(iomode);
   request.set_accepts_only_writer(accepts_only_writer);
+  request.set_is_optional(is_optional);
   *request.mutable_required() = encode_range(required);
   *request.mutable_desired() = encode_range(desired);
   request.set_known_epoch(get_epoch());

@@ -55,9 +55,10 @@ class Layout : public LayoutState {
   Task<Status> synchronize_view(ByteRange range, bool is_for_read = false);
   // Sends one LAYOUTGET, or waits for a release that is in the way. The caller checks again, and
   // passes the same `backoff` if it must call again.
-  // See pb::LayoutGet for `accepts_only_writer`.
+  // See pb::LayoutGet for `accepts_only_writer` and `is_optional`.
   Task<Status> request_segment(ByteRange required, ByteRange desired, pb::Iomode iomode,
-                               Backoff& backoff, bool accepts_only_writer = false);
+                               Backoff& backoff, bool accepts_only_writer = false,
+                               bool is_optional = false);
   // Returns once permits(required, iomode) is true.
   Task<Status> acquire_segment(ByteRange required, ByteRange desired, pb::Iomode iomode);
 

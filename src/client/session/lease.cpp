@@ -19,10 +19,12 @@ constexpr uint64_t kMaxIdleRefreshCount = 4;
 }  // namespace
 
 Lease::Lease(Runtime& runtime, rpc::Network& network, DataServerPool& pool,
-             const SessionOptions& options, rpc::Dispatcher& dispatcher, Callbacks callbacks)
+             const SessionOptions& options, rpc::Dispatcher& dispatcher, OriginClock& origin_clock,
+             Callbacks callbacks)
     : runtime_(runtime),
       pool_(pool),
       options_(options),
+      origin_clock_(origin_clock),
       callbacks_(std::move(callbacks)),
       verifier_(runtime.generate_random()),
       link_(runtime, network,
@@ -48,6 +50,13 @@ pb::Renew::Request Lease::make_renewal() {
     if (is_abandoned(precondition)) request.add_abandoned_request_ids(*request_id);
   }
   return request;
+}
+
+void Lease::fill_origin(pb::RequestContext& context, const Precondition* precondition) {
+  const CallOrigin* origin = precondition != nullptr ? precondition->get_origin() : nullptr;
+  if (origin == nullptr || origin->client_id == 0) return;
+  context.mutable_origin()->set_client_id(origin->client_id);
+  context.mutable_origin()->set_time(origin->time);
 }
 
 Status Lease::AttemptCheck::check_attempt(bool /*is_resend*/) {
@@ -131,7 +140,10 @@ void Lease::apply_state(pb::Lease& state, LocalTime request_time) {
   duration_ = std::max(Duration(state.duration_ns()), kMinLeaseDuration);
   server_map_version_ = state.server_map_version();
   pool_.get_link_monitor().set_cluster_client_count(link_.get_client_count());
-  if (!is_expired_) callbacks_.on_renewed(*this, state, request_time);
+  if (is_expired_) return;
+  end_time_ = request_time + duration_;
+  origin_clock_.record_renewal(state, request_time, runtime_.get_time());
+  callbacks_.on_renewed(*this, state, request_time);
 }
 
 Task<Status> Lease::wait_until_connected(Duration timeout) {
@@ -170,6 +182,7 @@ Task<Status> Lease::disconnect() {
 void Lease::mark_expired() {
   if (std::exchange(is_expired_, true)) return;
   spdlog::warn("the lease of client {} has expired, or the client was evicted", client_id_);
+  origin_clock_.record_lease_end(client_id_, runtime_.get_time());
   callbacks_.on_expired(*this);
 }
 

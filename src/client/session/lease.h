@@ -10,6 +10,7 @@
 #include "client/read/extent_cache.h"
 #include "client/session/caller_deadline.h"
 #include "client/session/name_cache.h"
+#include "client/session/origin_clock.h"
 #include "client/session/session.h"
 #include "client/session/space_grant_table.h"
 #include "client/session/wait_log.h"
@@ -35,12 +36,15 @@ class Lease {
 
   // Starts to connect. `dispatcher` serves the metadata server's callbacks.
   Lease(Runtime& runtime, rpc::Network& network, DataServerPool& pool,
-        const SessionOptions& options, rpc::Dispatcher& dispatcher, Callbacks callbacks);
+        const SessionOptions& options, rpc::Dispatcher& dispatcher, OriginClock& origin_clock,
+        Callbacks callbacks);
 
   // 0 until the first CONNECT has succeeded.
   [[nodiscard]] ClientId get_client_id() const { return client_id_; }
   [[nodiscard]] bool is_expired() const { return is_expired_; }
   [[nodiscard]] Duration get_duration() const { return duration_; }
+  // Until then, the metadata server evicts the client for no other one.
+  [[nodiscard]] LocalTime get_end_time() const { return end_time_; }
   [[nodiscard]] const SessionOptions& get_options() const { return options_; }
   WriteWaitRecorder& get_write_waits() { return write_waits_; }
   WaitLog& get_wait_log() { return wait_log_; }
@@ -146,6 +150,9 @@ class Lease {
     const auto position = pending_calls_.insert(pending_calls_.end(), {&request_id, precondition});
     const absl::Cleanup on_end = [&] { pending_calls_.erase(position); };
     if (!needs_precondition<M>(request)) precondition = nullptr;
+    if constexpr (requires { request.mutable_context(); }) {
+      fill_origin(*request.mutable_context(), precondition);
+    }
     AttemptCheck check(*this, precondition, changes_files<M>(request));
     Result<typename M::Reply> reply;
     do {
@@ -186,6 +193,7 @@ class Lease {
   }
   void fill_context(pb::RequestContext& context, uint64_t request_id);
   pb::Renew::Request make_renewal();
+  static void fill_origin(pb::RequestContext& context, const Precondition* precondition);
   Task<Status> bind_channel(rpc::ChannelPointer channel, uint64_t term);
   Task<> renew_periodically();
   Task<bool> probe_time();
@@ -197,11 +205,13 @@ class Lease {
   Runtime& runtime_;
   DataServerPool& pool_;
   const SessionOptions& options_;
+  OriginClock& origin_clock_;
   Callbacks callbacks_;
   ClientId client_id_ = 0;
   uint64_t verifier_;
   uint64_t connection_count_ = 0;
   Duration duration_{};
+  LocalTime end_time_;
   uint64_t server_map_version_ = 0;  // From the last CONNECT or RENEW.
   bool is_expired_ = false;
   bool has_lost_outcomes_ = false;  // As in pb::Connect::Reply.

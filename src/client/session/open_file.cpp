@@ -29,6 +29,19 @@ ByteRange get_hull(std::span<const ReadPiece> pieces) {
   return hull;
 }
 
+// Returns the part of `pieces` behind their first `byte_count` bytes.
+std::vector<WritePiece> skip_bytes(std::span<const WritePiece> pieces, uint64_t byte_count) {
+  std::vector<WritePiece> rest;
+  for (WritePiece piece : pieces) {
+    const uint64_t skipped_count = std::min<uint64_t>(byte_count, piece.bytes.size());
+    byte_count -= skipped_count;
+    piece.offset += skipped_count;
+    piece.bytes.remove_prefix(skipped_count);
+    if (!piece.bytes.empty()) rest.push_back(piece);
+  }
+  return rest;
+}
+
 using Cursor = Handle::Cursor;
 
 class OpenFile final : public File, private SharedHandle::Descriptor {
@@ -93,16 +106,27 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
     CO_ASSIGN_OR_RETURN(const ByteRange range, get_hull(pieces));
     ActivityRecorder::Timer timer = start_timer(pb::CALL_WRITE);
     if (shared_->is_append()) CO_RETURN_IF_ERROR(co_await end_append());
+    // A new layout is opened only if the buffered bytes are committed. Others may have overwritten
+    // them since, so the call resumes behind them.
+    uint64_t buffered_count = 0;
+    std::vector<WritePiece> rest;
     Status status = co_await run_on_handle<Status>([&](Handle& handle, Cursor& cursor) {
-      return range.is_empty() ? do_nothing() : handle.write(cursor, pieces, range, return_time);
+      if (buffered_count > 0) rest = skip_bytes(pieces, buffered_count);
+      const auto unwritten = buffered_count > 0 ? std::span<const WritePiece>(rest) : pieces;
+      const ByteRange unwritten_range = buffered_count > 0 ? *get_hull(unwritten) : range;
+      if (unwritten_range.is_empty()) return do_nothing();
+      return shared_->is_outdated()
+                 ? refuse_outdated_change()
+                 : handle.write(cursor, unwritten, unwritten_range, return_time, buffered_count);
     });
     if (!status) {
       // The abort of a layout that has ended reports its loss.
       const Layout& layout = get_layout();
       if (!layout.get_lease()->get_options().marks_lost_writes && layout.get_status() &&
           !has_error(status, ErrorCode::kInterrupted)) {
-        session_.get_loss_reporter().report_unwritten_ranges(layout, RangeSet({range}),
-                                                             LossEffect::kMayBeIncomplete);
+        session_.get_loss_reporter().report_unwritten_ranges(
+            get_refusal_layout(), RangeSet({range}), LossEffect::kMayBeIncomplete, INT64_MAX,
+            shared_->get_eviction_age());
         if (!has_error(status, ErrorCode::kTimeout)) co_await session_.delay_failure();
       }
       co_return status;
@@ -118,8 +142,8 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
     Writer& writer = cursor->handle->get_writer();
     // The request of another descriptor would renew the buffers that a refusal leaves attached.
     const auto release_if_refused = [&] {
-      const bool is_refused =
-          is_closed_ || has_lost_locks() || shared_->is_append() || is_rate_limited();
+      const bool is_refused = is_closed_ || has_lost_locks() || shared_->is_append() ||
+                              shared_->is_outdated() || is_rate_limited();
       if (is_refused) writer.release_buffers(cursor->stream, std::nullopt);
       return is_refused;
     };
@@ -168,7 +192,8 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
     if (range.is_empty()) co_return Status();
     ActivityRecorder::Timer timer = start_timer(pb::CALL_WRITE);
     CO_RETURN_IF_ERROR(co_await run_on_handle<Status>([&](Handle& handle, Cursor& cursor) {
-      return handle.write_with_stamps(cursor, pieces, range, stamps);
+      return shared_->is_outdated() ? refuse_outdated_change()
+                                    : handle.write_with_stamps(cursor, pieces, range, stamps);
     }));
     for (const WritePiece& piece : pieces) timer.add_bytes(piece.bytes.size());
     if (is_rate_limited()) co_await charge_bytes(timer);
@@ -262,10 +287,11 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
                       get_file_id());
   }
 
-  Task<Result<std::shared_ptr<const SizePin>>> pin_size(SizePin::RecallHandler on_recall) override {
+  Task<Result<std::shared_ptr<const SizePin>>> pin_size(SizePin::RecallHandler on_recall,
+                                                        bool is_optional) override {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
     auto pin = co_await run_on_handle<Result<std::shared_ptr<const SizePin>>>(
-        [&](Handle& handle) { return handle.get_size_pinner().pin_size(on_recall); });
+        [&](Handle& handle) { return handle.get_size_pinner().pin_size(on_recall, is_optional); });
     if (pin) pin_ = *pin;
     co_return pin;
   }
@@ -275,7 +301,7 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
     request.set_size(size);
     request.set_grow_only(grow_only);
     if (context != nullptr) *request.mutable_context() = *context;
-    return change_size(std::move(request));
+    return session_.run_with_origin(change_size(std::move(request)));
   }
 
   Task<Status> allocate_range(ByteRange range, bool keeps_size) override {
@@ -284,7 +310,7 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
     request.set_size(range.end);
     request.set_grow_only(true);
     request.set_keeps_size(keeps_size);
-    return change_size(std::move(request));
+    return session_.run_with_origin(change_size(std::move(request)));
   }
 
   Task<Status> change_size(pb::SetAttributes::Request request) {
@@ -296,8 +322,9 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
     if (!request.has_context()) *request.mutable_context() = request_.context();
     request.mutable_location()->set_base_id(get_file_id());
     const ActivityRecorder::Timer timer = start_timer(pb::CALL_METADATA);
-    co_return co_await run_on_handle<Status>(
-        [&](Handle& handle, Cursor& cursor) { return handle.truncate(cursor, request); });
+    co_return co_await run_on_handle<Status>([&](Handle& handle, Cursor& cursor) {
+      return shared_->is_outdated() ? refuse_outdated_change() : handle.truncate(cursor, request);
+    });
   }
 
   Task<Status> close() override {
@@ -420,6 +447,18 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
  private:
   static Task<Status> do_nothing() { co_return Status(); }
 
+  Task<Status> refuse_outdated_change() const {
+    co_return make_error(ErrorCode::kDataLost,
+                         "another client has changed file {} since the eviction of this "
+                         "descriptor; open the file again",
+                         get_file_id());
+  }
+
+  // The refusal of an outdated descriptor's write dates from the end of its earlier layout.
+  [[nodiscard]] const Layout& get_refusal_layout() const {
+    return shared_->is_outdated() ? shared_->get_previous_handle()->get_layout() : get_layout();
+  }
+
   static bool has_uncommitted_writes(const Cursor& cursor) {
     return cursor.handle->get_writer().has_uncommitted_writes(cursor.stream);
   }
@@ -467,7 +506,7 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
   // they must hide nothing that the next holder of a lost lock has written.
   Task<Status> report_ranges(RangeSet ranges, LossEffect effect, bool follows_loss,
                              ClusterTime max_stamp = INT64_MAX) {
-    const Layout* layout = &get_layout();
+    const Layout* layout = &get_refusal_layout();
     if (follows_loss && layout->get_status()) {
       const std::shared_ptr<Handle>& previous = shared_->get_previous_handle();
       if (previous && !previous->get_layout().get_ticket().empty()) {
@@ -478,7 +517,8 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
     }
     if (ranges.is_empty()) co_return Status();
     if (layout->get_ticket().empty()) co_return layout->get_status();
-    session_.get_loss_reporter().report_unwritten_ranges(*layout, ranges, effect, max_stamp);
+    session_.get_loss_reporter().report_unwritten_ranges(*layout, ranges, effect, max_stamp,
+                                                         shared_->get_eviction_age());
     co_await session_.delay_failure();
     co_return Status();
   }

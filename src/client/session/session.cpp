@@ -30,24 +30,14 @@ class ConnectedSession final : public Session {
            pool.get_replication_permits().get_release_count();
   }
   NameLeases& get_name_leases() override { return state_.get_name_leases(); }
+  OriginClock& get_origin_clock() override { return state_.get_origin_clock(); }
   void enable_timeouts() override { state_.enable_timeouts(); }
   Task<Status> disconnect() override { return state_.disconnect(); }
   Task<> connect_to_data_servers() override { return state_.get_pool().connect_to_servers(); }
 
   Task<Result<std::shared_ptr<File>>> open(pb::Open::Request request,
                                            OpenOptions options) override {
-    if (request.truncate() && !request.must_create()) co_await commit_before_truncate(request);
-    if (auto deferred = co_await state_.get_deferred_opens().try_open(request, options)) {
-      CO_RETURN_IF_ERROR(check_precondition(co_await get_precondition()));
-      co_return deferred;
-    }
-    CO_ASSIGN_OR_RETURN(auto opened, co_await open_file(state_, std::move(request), options));
-    const auto file = state_.find_file(opened->get_file_id());
-    const bool has_waited = co_await wait_for_extending_commits(*file, file->view.get_size());
-    if (has_waited || file->view.get_unseen_end() > file->view.get_size()) {
-      co_await refresh_view(opened->get_file_id());
-    }
-    co_return opened;
+    return state_.run_with_origin(open_descriptor(std::move(request), options));
   }
 
   Task<Result<bool>> migrate_file(MigrationRequest request) override {
@@ -88,17 +78,10 @@ class ConnectedSession final : public Session {
     return call_for_attributes<pb::Link>(std::move(request));
   }
   Task<Result<pb::Remove::Reply>> call(pb::Remove::Request request) override {
-    return state_.call<pb::Remove>(std::move(request));
+    return state_.run_with_origin(state_.call<pb::Remove>(std::move(request)));
   }
   Task<Result<pb::Rename::Reply>> call(pb::Rename::Request request) override {
-    LossReporter& reporter = state_.get_loss_reporter();
-    const uint64_t reopen_count = reporter.get_finished_reopen_count();
-    auto reply = co_await state_.call<pb::Rename>(request);
-    if (!has_error(reply, ErrorCode::kDataLost)) co_return reply;
-    // The request may have overtaken the empty report that follows a reopen of the source.
-    co_await reporter.wait_until_reopened();
-    if (reporter.get_finished_reopen_count() == reopen_count) co_return reply;
-    co_return co_await state_.call<pb::Rename>(std::move(request));
+    return state_.run_with_origin(rename_entry(std::move(request)));
   }
   Task<Result<pb::GetExtendedAttributes::Reply>> call(
       pb::GetExtendedAttributes::Request request) override {
@@ -106,7 +89,7 @@ class ConnectedSession final : public Session {
   }
   Task<Result<pb::SetExtendedAttribute::Reply>> call(
       pb::SetExtendedAttribute::Request request) override {
-    return state_.call<pb::SetExtendedAttribute>(std::move(request));
+    return state_.run_with_origin(state_.call<pb::SetExtendedAttribute>(std::move(request)));
   }
   Task<Result<pb::StatFileSystem::Reply>> call(pb::StatFileSystem::Request request) override {
     return state_.call<pb::StatFileSystem>(std::move(request));
@@ -132,6 +115,38 @@ class ConnectedSession final : public Session {
   }
 
   Task<Result<pb::SetAttributes::Reply>> call(pb::SetAttributes::Request request) override {
+    return state_.run_with_origin(set_attributes(std::move(request)));
+  }
+
+ private:
+  Task<Result<std::shared_ptr<File>>> open_descriptor(pb::Open::Request request,
+                                                      OpenOptions options) {
+    if (request.truncate() && !request.must_create()) co_await commit_before_truncate(request);
+    if (auto deferred = co_await state_.get_deferred_opens().try_open(request, options)) {
+      CO_RETURN_IF_ERROR(check_precondition(co_await get_precondition()));
+      co_return deferred;
+    }
+    CO_ASSIGN_OR_RETURN(auto opened, co_await open_file(state_, std::move(request), options));
+    const auto file = state_.find_file(opened->get_file_id());
+    const bool has_waited = co_await wait_for_extending_commits(*file, file->view.get_size());
+    if (has_waited || file->view.get_unseen_end() > file->view.get_size()) {
+      co_await refresh_view(opened->get_file_id());
+    }
+    co_return opened;
+  }
+
+  Task<Result<pb::Rename::Reply>> rename_entry(pb::Rename::Request request) {
+    LossReporter& reporter = state_.get_loss_reporter();
+    const uint64_t reopen_count = reporter.get_finished_reopen_count();
+    auto reply = co_await state_.call<pb::Rename>(request);
+    if (!has_error(reply, ErrorCode::kDataLost)) co_return reply;
+    // The request may have overtaken the empty report that follows a reopen of the source.
+    co_await reporter.wait_until_reopened();
+    if (reporter.get_finished_reopen_count() == reopen_count) co_return reply;
+    co_return co_await state_.call<pb::Rename>(std::move(request));
+  }
+
+  Task<Result<pb::SetAttributes::Reply>> set_attributes(pb::SetAttributes::Request request) {
     const bool changes_size = request.has_size();
     if (changes_size) {
       co_await commit_before_truncate(request);
@@ -144,7 +159,6 @@ class ConnectedSession final : public Session {
     co_return reply;
   }
 
- private:
   Task<Result<pb::StatPath::Reply>> complete_path(Task<Result<pb::StatPath::Reply>> lookup) {
     CO_ASSIGN_OR_RETURN(auto reply, co_await lookup);
     if (reply.steps().empty()) co_return reply;

@@ -19,6 +19,7 @@
 namespace leasefs::client {
 
 class NameLeases;
+class OriginClock;
 class StagingBuffer;
 class StagingLanes;
 
@@ -164,9 +165,10 @@ class File {
   // Records that the caller may hold unsaved changes of the file outside the Session.
   virtual void record_mapping() = 0;
   // Returns this handle's pin, which is new unless it has one at or below the size. Needs write
-  // access, and waits for at most one lease.
-  virtual Task<Result<std::shared_ptr<const SizePin>>> pin_size(
-      SizePin::RecallHandler on_recall) = 0;
+  // access, and waits for at most one lease. With `is_optional` it evicts nobody, and waits for
+  // a small part of that.
+  virtual Task<Result<std::shared_ptr<const SizePin>>> pin_size(SizePin::RecallHandler on_recall,
+                                                                bool is_optional = false) = 0;
   // With `grow_only`, never lowers the size. `context` replaces that of the open.
   virtual Task<Status> truncate(uint64_t size, bool grow_only,
                                 const pb::RequestContext* context = nullptr) = 0;
@@ -265,6 +267,8 @@ class Session {
   // Increases with each read from a data server and each batch that ends.
   [[nodiscard]] virtual uint64_t count_transfers() = 0;
   virtual NameLeases& get_name_leases() = 0;
+  // For the Precondition of a call that has several steps. Thread-safe.
+  virtual OriginClock& get_origin_clock() = 0;
   // Clears SessionOptions::waits_through_outages, also for running calls, so that a shutdown ends.
   virtual void enable_timeouts() = 0;
   virtual Task<Status> disconnect() = 0;

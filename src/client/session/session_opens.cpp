@@ -92,7 +92,8 @@ Task<Result<OpenedHandle>> SessionState::open_handle(pb::Open::Request request, 
   const bool has_ended = !reply->has_layout() && !is_repeatable(request);
   CO_ASSIGN_OR_RETURN(auto handle, create_handle(attempt, reply->attributes().file_id(),
                                                  has_ended ? nullptr : &*reply, request, options));
-  co_return OpenedHandle{std::move(handle), std::move(*reply->mutable_attributes())};
+  co_return OpenedHandle{std::move(handle), std::move(*reply->mutable_attributes()),
+                         reply->has_foreign_change()};
 }
 
 uint64_t SessionState::begin_open() {

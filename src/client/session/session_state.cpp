@@ -40,7 +40,7 @@ SessionState::~SessionState() {
 std::shared_ptr<Lease> SessionState::create_lease() {
   qos_.set_rules({});
   return std::make_shared<Lease>(
-      runtime_, network_, *pool_, options_, *dispatcher_,
+      runtime_, network_, *pool_, options_, *dispatcher_, origin_clock_,
       Lease::Callbacks{std::bind_front(&SessionState::apply_renewal, this),
                        std::bind_front(&SessionState::handle_expiry, this),
                        std::bind_front(&SessionState::add_soft_tickets, this),

@@ -19,6 +19,7 @@ namespace leasefs::client {
 struct OpenedHandle {
   std::shared_ptr<Handle> handle;
   pb::Attributes attributes;
+  bool has_foreign_change = false;  // As in pb::Open::Reply.
 };
 
 class SessionState {
@@ -43,6 +44,7 @@ class SessionState {
   IdleHandles& get_idle_handles() { return idle_handles_; }
   JoinableHandles& get_joinable_handles() { return joinable_handles_; }
   DeferredOpens& get_deferred_opens() { return deferred_opens_; }
+  OriginClock& get_origin_clock() { return origin_clock_; }
   NameLeases& get_name_leases() { return name_leases_; }
   LossReporter& get_loss_reporter() { return loss_reporter_; }
   // For a call that is about to fail for a loss: waits until it is reported, and briefly until its
@@ -55,6 +57,15 @@ class SessionState {
   Result<std::shared_ptr<Lease>> get_lease();
   void enable_timeouts() { options_.waits_through_outages = false; }
   Task<Status> disconnect();
+
+  // Runs an application's call, whose requests then have its pb::CallOrigin.
+  template <typename T>
+  Task<T> run_with_origin(Task<T> call) {
+    OriginPrecondition precondition(co_await get_precondition(),
+                                    origin_clock_.get_origin(runtime_.get_time()));
+    call.set_precondition(&precondition);
+    co_return co_await call;
+  }
 
   // Sends a request that depends on no earlier state, under a new lease if necessary.
   template <typename M>
@@ -196,6 +207,7 @@ class SessionState {
                    return send_request<pb::ChargeBytes>(request, nullptr);
                  }};
   MemoryBudgets budgets_;
+  OriginClock origin_clock_;
   HeldLocks locks_;
   uint64_t close_count_ = 0;  // See FileView.
   std::map<FileId, std::weak_ptr<SharedFile>> files_;

@@ -18,6 +18,12 @@ pb::Open::Request make_reopen_request(pb::Open::Request request, const Layout& l
   return request;
 }
 
+// For a layout that has ended. False if the client or a migration has ended it.
+bool is_taken_away(const Layout& layout) {
+  return layout.get_lease()->is_expired() ||
+         (Layout::is_revocation(layout.get_status().error()) && !layout.is_superseded());
+}
+
 bool is_opened_by_root(const pb::Open::Request& request) {
   return request.context().has_credentials() && request.context().credentials().user_id() == 0;
 }
@@ -44,6 +50,10 @@ bool SharedHandle::may_join(const pb::Open::Request& request, const OpenOptions&
          (reopen_request_.read() || !request.read()) && is_append() == request.append() &&
          options_.relaxed_ordering == options.relaxed_ordering &&
          is_opened_by_root(reopen_request_) == is_opened_by_root(request);
+}
+
+Duration SharedHandle::get_eviction_age() const {
+  return eviction_time_ ? session_.get_runtime().get_time() - *eviction_time_ : 0s;
 }
 
 void SharedHandle::end_append() {
@@ -78,6 +88,10 @@ Task<Status> SharedHandle::replace_handle() {
     co_return make_error(error.code == ErrorCode::kNotFound ? ErrorCode::kStaleFile : error.code,
                          "cannot reopen file {}: {}", handle_->get_layout().get_file_id(),
                          error.message);
+  }
+  if (opened->has_foreign_change && !is_outdated() && is_taken_away(handle_->get_layout())) {
+    eviction_time_ = std::min(handle_->get_layout().get_lease()->get_end_time(),
+                              session_.get_runtime().get_time());
   }
   if (handle_->is_report_deferred()) unreported_handles_.push_back(handle_);
   remove_reopen_callback();

@@ -76,6 +76,11 @@ class SharedHandle {
   [[nodiscard]] bool is_append() const { return reopen_request_.append(); }
   // Call it once the metadata server has confirmed pb::LayoutGet::ends_append.
   void end_append();
+  // True once another client has changed the file after an eviction or revocation of the layout.
+  // That may be a requeued job, so the descriptors only read and append from then on.
+  [[nodiscard]] bool is_outdated() const { return eviction_time_.has_value(); }
+  // For an outdated one, an estimate of the time since then. Otherwise 0.
+  [[nodiscard]] Duration get_eviction_age() const;
   // Makes close() count as the end of a killed program; see File::close_unfinished().
   void mark_unfinished() { is_unfinished_ = true; }
 
@@ -110,6 +115,7 @@ class SharedHandle {
   std::vector<const Descriptor*> descriptors_;
   size_t use_count_ = 0;
   bool is_unfinished_ = false;
+  std::optional<LocalTime> eviction_time_;
   uint64_t reopen_timeout_count_ = 0;
   Status reopen_timeout_;  // The last one.
   Semaphore reopen_mutex_;

@@ -6,6 +6,7 @@ namespace leasefs::client {
 namespace {
 
 constexpr Duration kGrantUseDelay = 100us;
+constexpr int kOptionalTimeoutDivisor = 10;
 constexpr uint64_t kMaxPageSize = 64 * kKiB;
 
 }  // namespace
@@ -21,22 +22,37 @@ bool SizePinner::has_rights() const {
           layout_.permits({get_size_(), kMaxFileSize}, pb::IOMODE_EXCLUSIVE));
 }
 
-Task<> SizePinner::request_rights() {
+Task<> SizePinner::request_rights(bool is_optional, bool is_repetition) {
+  request_time_ = layout_.get_runtime().get_time();
   Backoff backoff = layout_.create_backoff();
   const ByteRange page = get_last_page();
-  const ByteRange end{page.end - 1, kMaxFileSize};
-  const bool may_write = layout_.permits({page.offset, end.offset}, pb::IOMODE_WRITE);
-  Task<Status> request = may_write
-                             ? layout_.request_segment(end, end, pb::IOMODE_EXCLUSIVE, backoff)
-                             : layout_.request_segment(page, kWholeFile, pb::IOMODE_WRITE, backoff);
-  request_status_ = co_await request;
+  Status status;
+  // The only writer needs no more than this.
+  if (!layout_.permits(page, pb::IOMODE_WRITE)) {
+    status = co_await layout_.request_segment(page, kWholeFile, pb::IOMODE_WRITE, backoff,
+                                              /*accepts_only_writer=*/false, is_optional);
+  }
+  if (status && !has_rights()) {
+    // A steady appender recalls the page before each grant of the end, unless that includes it.
+    const ByteRange end{is_repetition ? page.offset : get_last_page().end - 1, kMaxFileSize};
+    Backoff exclusive_backoff = layout_.create_backoff();
+    status = co_await layout_.request_segment(end, end, pb::IOMODE_EXCLUSIVE, exclusive_backoff,
+                                              /*accepts_only_writer=*/false, is_optional);
+  }
+  request_status_ = status;
   request_ended_.notify_all();
 }
 
-Task<Result<std::shared_ptr<const SizePin>>> SizePinner::pin_size(
-    SizePin::RecallHandler on_recall) {
+Task<Result<std::shared_ptr<const SizePin>>> SizePinner::pin_size(SizePin::RecallHandler on_recall,
+                                                                  bool is_optional) {
   Runtime& runtime = layout_.get_runtime();
-  const LocalTime deadline = runtime.get_time() + layout_.get_lease()->get_duration();
+  const Duration timeout =
+      layout_.get_lease()->get_duration() / (is_optional ? kOptionalTimeoutDivisor : 1);
+  // A holder that has not answered an earlier call delays no further optional one.
+  const bool is_request_running = request_scope_.get_task_count() > 0;
+  LocalTime deadline =
+      (is_optional && is_request_running ? request_time_ : runtime.get_time()) + timeout;
+  bool has_requested = false;
   ++waiter_count_;
   const absl::Cleanup on_exit = [this] { --waiter_count_; };
   while (true) {
@@ -47,12 +63,18 @@ Task<Result<std::shared_ptr<const SizePin>>> SizePinner::pin_size(
     if (has_rights()) break;
     CO_RETURN_IF_ERROR(layout_.get_status());
     // In its own task, because the request outlasts the deadline.
-    if (request_scope_.get_task_count() == 0) request_scope_.spawn(request_rights());
+    if (request_scope_.get_task_count() == 0) {
+      request_scope_.spawn(request_rights(is_optional, std::exchange(has_requested, true)));
+    }
     if (request_scope_.get_task_count() > 0 &&
         !co_await request_ended_.wait(deadline - runtime.get_time())) {
       co_return make_error(ErrorCode::kTimeout,
-                           "no exclusive layout for the end of file {} within one lease",
-                           layout_.get_file_id());
+                           "no exclusive layout for the end of file {} within {} s",
+                           layout_.get_file_id(), convert_to_seconds(timeout));
+    }
+    if (!is_optional && has_error(request_status_, ErrorCode::kWouldBlock)) {
+      deadline = runtime.get_time() + timeout;  // That was the request of an optional call.
+      continue;
     }
     CO_RETURN_IF_ERROR(request_status_);
   }

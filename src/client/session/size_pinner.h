@@ -15,7 +15,8 @@ class SizePinner {
       : layout_(layout), get_size_(std::move(get_size)), recall_mutex_(layout.get_runtime(), 1) {}
 
   // See File::pin_size().
-  Task<Result<std::shared_ptr<const SizePin>>> pin_size(SizePin::RecallHandler on_recall);
+  Task<Result<std::shared_ptr<const SizePin>>> pin_size(SizePin::RecallHandler on_recall,
+                                                        bool is_optional);
   // Call it directly before LayoutState::begin_release(), with no suspension in between.
   Task<> prepare_release(LayoutRelease release);
   // For a descriptor that closes while others keep the layout. Does nothing unless `pin` is held.
@@ -28,7 +29,7 @@ class SizePinner {
  private:
   [[nodiscard]] ByteRange get_last_page() const;
   [[nodiscard]] bool has_rights() const;
-  Task<> request_rights();
+  Task<> request_rights(bool is_optional, bool is_repetition);
 
   Layout& layout_;
   std::function<uint64_t()> get_size_;
@@ -38,6 +39,7 @@ class SizePinner {
   Semaphore recall_mutex_;   // Held while `on_recall_` runs.
   size_t waiter_count_ = 0;  // Of running pin_size() calls.
   Status request_status_;
+  LocalTime request_time_;
   Condition request_ended_{layout_.get_runtime()};
   TaskScope request_scope_;
 };

@@ -59,9 +59,13 @@ Writer::Writer(Layout& layout, WriteBuffer& buffer, OpenOptions options, Callbac
 }
 
 Task<Status> Writer::write(WriteStream& stream, std::span<const WritePiece> pieces, ByteRange range,
-                           LocalTime* return_time) {
+                           LocalTime* return_time, uint64_t& buffered_count) {
   WriteCall call{.stream = stream, .pieces = pieces, .range = range, .return_time = return_time};
-  co_return co_await run_call(call);
+  const Status status = co_await run_call(call);
+  for (const WritePiece& piece : pieces.first(call.piece_index))
+    buffered_count += piece.bytes.size();
+  buffered_count += call.piece_offset;
+  co_return status;
 }
 
 Task<Result<ReservedStamps>> Writer::reserve_stamps(ByteRange range, size_t count) {

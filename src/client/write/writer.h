@@ -45,7 +45,7 @@ class Writer final : private Stager::Target {
 
   // `range` is the hull of `pieces`, and is not empty.
   Task<Status> write(WriteStream& stream, std::span<const WritePiece> pieces, ByteRange range,
-                     LocalTime* return_time);
+                     LocalTime* return_time, uint64_t& buffered_count);
   // As File's functions.
   Task<std::shared_ptr<StagingBuffer>> authorize_buffer(WriteStream& stream,
                                                         const StagingRequest& request);

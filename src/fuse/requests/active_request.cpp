@@ -36,6 +36,12 @@ ActiveRequest::ActiveRequest(std::span<const char> message) {
     case FUSE_INTERRUPT:
       interrupted_id = decode_prefix<fuse_interrupt_in>(body).unique;
       break;
+    case FUSE_GETATTR:
+    case FUSE_GETXATTR:
+    case FUSE_LOOKUP:
+    case FUSE_READLINK:
+      may_precede_change = true;
+      break;
     case FUSE_READ:
       is_for_page_cache = (decode_prefix<fuse_read_in>(body).read_flags & FUSE_READ_LOCKOWNER) == 0;
       break;
@@ -124,6 +130,10 @@ std::optional<int> ActiveRequest::abandon() {
 
 bool ActiveRequest::is_lock_request() const {
   return opcode == FUSE_SETLK || opcode == FUSE_SETLKW;
+}
+
+bool ActiveRequest::is_data_request() const {
+  return opcode == FUSE_READ || opcode == FUSE_WRITE;
 }
 
 bool ActiveRequest::is_for_directory_entries() const {

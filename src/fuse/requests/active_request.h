@@ -46,6 +46,8 @@ class ActiveRequest {
   [[nodiscard]] bool is_abandoned() const { return (state_ & kAbandoned) != 0; }
 
   [[nodiscard]] bool is_lock_request() const;
+  // True for READ and WRITE.
+  [[nodiscard]] bool is_data_request() const;
   // True if the request refers to no inode but its directories.
   [[nodiscard]] bool is_for_directory_entries() const;
   // True if the request waits for data servers.
@@ -58,9 +60,10 @@ class ActiveRequest {
   uint64_t node_id = 0;
   uint64_t written_node_id = 0;  // The target of a WRITE or a COPY_FILE_RANGE.
   pid_t thread_id = 0;
-  uint64_t interrupted_id = 0;  // The request to which an INTERRUPT refers.
-  bool is_modifying = false;    // It changes data, names or attributes.
-  bool is_barrier = false;      // See inode_barrier.h.
+  uint64_t interrupted_id = 0;      // The request to which an INTERRUPT refers.
+  bool is_modifying = false;        // It changes data, names or attributes.
+  bool is_barrier = false;          // See inode_barrier.h.
+  bool may_precede_change = false;  // In the same system call, as a step of its path.
   bool is_append = false;
   bool is_execution = false;  // An OPEN by exec().
   bool is_for_page_cache = false;

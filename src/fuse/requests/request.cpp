@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "client/session/origin_clock.h"
 #include "fuse/process/capabilities.h"
 #include "fuse/process/thread_status.h"
 #include "protocol/file_usage.h"
@@ -17,6 +18,24 @@ timespec convert_to_timespec(int64_t time_ns) {
 }
 
 }  // namespace
+
+CallerCheck::CallerCheck(FileSystem& file_system) : file_system_(file_system) {
+  if (request_.is_data_request()) return;
+  earlier_call_ = file_system.late_calls.take_call(request_.thread_id);
+  origin_ = file_system.late_calls.find_origin(request_);
+  if (earlier_call_) origin_ = earlier_call_->origin;
+  finish_wait();
+}
+
+void CallerCheck::pass_origin_on() {
+  if (earlier_call_) {
+    file_system_.late_calls.store_call(request_.thread_id, *earlier_call_);
+  } else if (file_system_.session.get_origin_clock().may_be_late(origin_,
+                                                                 ActiveRequest::Clock::now())) {
+    file_system_.late_calls.store_call(request_.thread_id,
+                                       LateCalls::describe_call(request_.thread_id, origin_));
+  }
+}
 
 // An open must not complete before the holders are known, or its process would count as one.
 bool CallerCheck::depends_on_locks() const {
@@ -60,6 +79,8 @@ Request::Request(fuse_req_t raw, CallerCheck& caller_check)
     file_system_.rename_lookups.observe_request(get_thread_id(), request.node_id,
                                                 request.is_modifying);
   }
+  // The metadata server must check the OPEN of a late call.
+  if (caller_check.continues_late_call()) prefetched_path_ = nullptr;
   if (preceding_lookup_) fetch_time_ = std::min(fetch_time_, preceding_lookup_->fetch_time);
   if (prefetched_path_) fetch_time_ = std::min(fetch_time_, prefetched_path_->fetch_time);
 }
@@ -111,6 +132,7 @@ void Request::fill_credentials(pb::RequestContext& context) const {
 }
 
 Status Request::reply_stale_name() const {
+  caller_check_.pass_origin_on();
   file_system_.stale_retries.begin_retry(get_thread_id());
   fuse_reply_err(raw_, ESTALE);
   return {};
@@ -125,8 +147,11 @@ void Request::reply_error(const Error& error) const {
                         error_number == ETIMEDOUT;
   spdlog::log(is_fault ? spdlog::level::warn : spdlog::level::debug,
               "request of thread {} failed: {}", get_thread_id(), error.message);
-  if (error_number == ESTALE) file_system_.stale_retries.begin_retry(get_thread_id());
-  fuse_reply_err(raw_, error_number);
+  if (error_number == ESTALE) {
+    std::ignore = reply_stale_name();
+  } else {
+    fuse_reply_err(raw_, error_number);
+  }
 }
 
 pb::Location make_location(fuse_ino_t inode, std::string_view name) {

@@ -5,6 +5,7 @@
 // or returns an error, which becomes the reply.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <fuse_lowlevel.h>
 
 #include "client/session/context.h"
@@ -26,6 +27,7 @@
 #include "fuse/process/job_cache.h"
 #include "fuse/requests/active_request.h"
 #include "fuse/requests/kernel_limits.h"
+#include "fuse/requests/late_calls.h"
 #include "fuse/requests/next_request_cache.h"
 #include "fuse/requests/request_loop.h"
 #include "fuse/size/inode_barrier.h"
@@ -65,6 +67,7 @@ struct FileSystem {
   JobCache job_cache{context.get_runtime()};
   ResizeTracker resize_tracker;
   StaleRetries stale_retries{context.get_runtime()};
+  LateCalls late_calls{session.get_origin_clock(), inode_barrier};
   RefusedRenames refused_renames;
   UnreleasedHandles unreleased_handles;
 };
@@ -73,7 +76,7 @@ struct FileSystem {
 // lost a lock.
 class CallerCheck final : public Precondition {
  public:
-  explicit CallerCheck(FileSystem& file_system) : file_system_(file_system) {}
+  explicit CallerCheck(FileSystem& file_system);
 
   // Call it before each run of the handler.
   Status admit_caller();
@@ -81,6 +84,17 @@ class CallerCheck final : public Precondition {
   bool hold_caller(Duration duration) override {
     request_.hold_caller(ActiveRequest::Clock::now() + duration);
     return true;
+  }
+  [[nodiscard]] const CallOrigin* get_origin() const override {
+    return request_.is_data_request() ? nullptr : &origin_;
+  }
+  // True if an earlier request of the same system call may have outlasted the mount's lease.
+  [[nodiscard]] bool continues_late_call() const { return earlier_call_.has_value(); }
+  // Call it before a reply after which the system call goes on.
+  void pass_origin_on();
+  // Call it after each wait for a server.
+  void finish_wait() {
+    if (request_.may_precede_change) pass_origin_on();
   }
   // True if an attempt was refused only because locks have been lost since admit_caller().
   [[nodiscard]] bool must_restart() const { return must_restart_; }
@@ -90,6 +104,8 @@ class CallerCheck final : public Precondition {
 
   FileSystem& file_system_;
   ActiveRequest& request_ = ActiveRequest::get_current();
+  CallOrigin origin_;
+  std::optional<LateCalls::Call> earlier_call_;
   uint64_t lock_loss_count_ = 0;
   bool must_restart_ = false;
 };
@@ -117,6 +133,7 @@ class Request {
 
   template <typename T>
   T run_task(Task<T> task) const {
+    const absl::Cleanup on_exit = [this] { caller_check_.finish_wait(); };
     return file_system_.context.run_task(std::move(task), &caller_check_);
   }
   [[nodiscard]] Precondition& get_caller_check() const { return caller_check_; }

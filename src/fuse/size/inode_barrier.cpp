@@ -80,6 +80,10 @@ std::future<PrivateCallResult> InodeBarrier::start_invalidation(FileId file_id,
                     may_have_stores ? write_back_and_reopen : open_and_close);
 }
 
+void InodeBarrier::start_queue_marker() const {
+  start_call("", refresh_cached_size);
+}
+
 void InodeBarrier::cache_private_directory() const {
   if (state_->is_directory_cached.exchange(true)) return;
   std::future<PrivateCallResult> lookup = start_call("", query_cached_size);

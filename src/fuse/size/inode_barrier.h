@@ -59,6 +59,8 @@ class InodeBarrier {
                                                                       int descriptor) const;
   [[nodiscard]] std::future<PrivateCallResult> start_invalidation(FileId file_id,
                                                                   bool may_have_stores) const;
+  // Makes the kernel queue a GETATTR of the private directory, behind every earlier request.
+  void start_queue_marker() const;
   // Makes the kernel cache the private directory, whose lookup needs the lock of the root. It has
   // no further effect until forget_private_directory().
   void cache_private_directory() const;

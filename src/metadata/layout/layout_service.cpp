@@ -39,6 +39,25 @@ int get_previous_access(const Term& term, const File& file, const pb::Open::Requ
   return (ticket->may_read() ? R_OK | X_OK : 0) | (ticket->may_write() ? W_OK : 0);
 }
 
+bool has_foreign_change(const Term& term, const Caller& caller, const pb::Open::Request& request,
+                        const Inode& inode) {
+  if (!request.write() || request.previous_ticket().empty()) return false;
+  const auto ticket = verify_ticket(request.previous_ticket(), term.options.ticket_key);
+  if (!ticket) return false;
+  // Without the time of its abort: the layout has outlasted the renewal that brought its ticket.
+  const LossState::Abort* abort = find_value(
+      get_losses(term.state.files.at(inode.get_id())).history.aborts, ticket->layout_id());
+  const ClusterTime end_time =
+      abort != nullptr ? abort->time : ticket->expiry() - term.options.lease.count();
+  return inode.changes.get_foreign_time(caller.client_id, ticket->client_id()) >= end_time;
+}
+
+// True if the descriptor would be one from before an eviction, which may overwrite bytes.
+bool is_writer_of_evicted_client(const Caller& caller, const pb::Open::Request& request) {
+  return request.write() && !request.append() && request.previous_ticket().empty() &&
+         caller.origin.client_id() != caller.client_id;
+}
+
 Result<const File*> check_existing_file(const Term& term, const Caller& caller,
                                         const pb::Open::Request& request,
                                         const ResolvedPath& path) {
@@ -103,8 +122,9 @@ Task<Result<pb::Open::Reply>> LayoutService::open_file(const Caller& caller,
   }
   CO_ASSIGN_OR_RETURN(pb::Open::Reply reply,
                       encoder_.make_layout_reply<pb::Open::Reply>(caller, layout_id, 0));
-  *reply.mutable_attributes() =
-      encode_attributes(term_.state, term_.state.inodes.at(reply.layout().file_id()));
+  const Inode& inode = term_.state.inodes.at(reply.layout().file_id());
+  *reply.mutable_attributes() = encode_attributes(term_.state, inode);
+  reply.set_has_foreign_change(has_foreign_change(term_, caller, request, inode));
   co_return reply;
 }
 
@@ -160,6 +180,11 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
                                                          request.location(), follow_symlink, {}));
     if (path.inode == nullptr) co_return create_file(caller, request, path);
     CO_ASSIGN_OR_RETURN(const File* file, check_existing_file(term_, caller, request, path));
+    // Before the recalls, which would disturb the file's present writers.
+    if (is_writer_of_evicted_client(caller, request) ||
+        (request.truncate() && !is_redundant_truncate(*file, 0))) {
+      CO_RETURN_IF_ERROR(sessions_.check_origin(caller, request.location()));
+    }
     // A descriptor that is already open stays usable.
     if (!request.write() && !request.truncate() &&
         get_previous_access(term_, *file, request) == 0) {

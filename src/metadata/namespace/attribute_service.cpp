@@ -271,6 +271,17 @@ Result<pb::GetExtendedAttributes::Reply> AttributeService::get_extended_attribut
   return reply;
 }
 
+Task<Status> AttributeService::run_command_once(const Caller& caller, const pb::Location& location,
+                                                ChangeScope scope,
+                                                std::function<Task<Status>()> run_command) {
+  if (caller.outcome) co_return Status();
+  CO_RETURN_IF_ERROR(sessions_.check_deadline(caller, location, scope));
+  CO_RETURN_IF_ERROR(co_await run_command());
+  // If a failover loses this record, the deadline refuses the repetition after a later change.
+  if (sessions_.check_caller(caller)) sessions_.write_outcome(caller, {});
+  co_return Status();
+}
+
 Result<pb::SetExtendedAttribute::Reply> AttributeService::set_extended_attribute(
     const Caller& caller, const pb::SetExtendedAttribute::Request& request) {
   if (caller.outcome) return {};

@@ -36,6 +36,10 @@ class AttributeService {
   Result<pb::SetExtendedAttribute::Reply> set_extended_attribute(
       const Caller& caller, const pb::SetExtendedAttribute::Request& request);
 
+  // For a command that sets a reserved attribute. `run_command` must not wait after its change.
+  Task<Status> run_command_once(const Caller& caller, const pb::Location& location,
+                                ChangeScope scope, std::function<Task<Status>()> run_command);
+
  private:
   // Returns the inode's id.
   Task<Result<FileId>> apply_attributes(const Caller& caller,

@@ -151,7 +151,7 @@ Result<pb::Rename::Reply> NamespaceService::rename_entry(const Caller& caller,
                                                     {source.directory, target.directory}));
     RETURN_IF_ERROR(check_link_quotas(term_.state, quota_grants_, *source.inode,
                                       target.directory->get_id(), source.directory->get_id()));
-    RETURN_IF_ERROR(sessions_.check_deadline(caller, request.source(), /*includes_tree=*/true));
+    RETURN_IF_ERROR(sessions_.check_deadline(caller, request.source(), ChangeScope::kTree));
     RETURN_IF_ERROR(sessions_.check_deadline(caller, request.target()));
     if (target.inode != nullptr) {
       RETURN_IF_ERROR(add_trash_entry(record, term_, caller.credentials, target));

@@ -104,6 +104,7 @@ void write_inodes(const State& state, SnapshotWriter& writer) {
     } else {
       stored::CreateInode& creation = *writer.add_mutation().mutable_create_inode();
       *creation.mutable_attributes() = inode.attributes;
+      if (inode.changes.time != 0) *creation.mutable_changes() = inode.changes.encode();
       if (inode.is_regular()) {
         encode_file(state.files.at(file_id), ring_ids, *creation.mutable_file());
       }

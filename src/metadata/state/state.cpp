@@ -66,7 +66,10 @@ Result<Effects> apply_record(State& state, const stored::Record& record) {
                       "the record has format version {}; this program reads 1 to {}",
                       record.format_version(), kFormatVersion);
   }
-  return RecordApplier(state, record).apply_mutations();
+  const HistoryUpdate history_update(state, record);
+  Result<Effects> effects = RecordApplier(state, record).apply_mutations();
+  if (effects) history_update.update_state();
+  return effects;
 }
 
 Result<stored::Record> parse_record(std::string_view bytes) {

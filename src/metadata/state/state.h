@@ -13,6 +13,7 @@
 
 #include "common/cluster_clock.h"
 #include "metadata/state/allocation.h"
+#include "metadata/state/change_history.h"
 #include "metadata/state/entry_table.h"
 #include "metadata/state/id_map.h"
 #include "metadata/state/legacy_records.h"
@@ -55,6 +56,7 @@ struct Inode {
   // Of any other inode: the number of its names, by directory.
   absl::btree_map<FileId, uint32_t> name_counts;
   absl::btree_map<std::string, std::string> extended_attributes;
+  ChangeHistory changes;
   // The active server's notes, which are neither journaled nor in snapshots; see AccessTimes.
   mutable int64_t close_time_ns = 0;
   mutable bool has_had_soft_layout = false;

@@ -395,9 +395,14 @@ TEST_F(IncompleteFileScenario, FillValuesBetweenTheDisconnectionAndALostWriteAre
 }
 
 TEST_F(IncompleteFileScenario, DescriptorThatIsReopenedAfterTheLossRewritesNothing) {
+  // An open during the survivor's absence would end its right to write.
+  Client& writer = add_client();
   Client& survivor = add_client();
+  simulator.run_for(kLease);
+  ASSERT_THAT(run_task(writer.write_text(4, "LOST")), is_ok());
   set_blocked_from_metadata_servers(survivor.machine, true);
-  add_expired_writer({{4, "LOST"}});
+  set_blocked_from_metadata_servers(writer.machine, true);
+  simulator.run_for(3 * kLease);
   set_blocked_from_metadata_servers(survivor.machine, false);
   simulator.run_for(kLease);
   ASSERT_THAT(run_task(survivor.write_text(0, "head")), is_ok());

@@ -1,0 +1,8 @@
+# A machine that returned damaged the checkpoint of the requeued job
+
+An independent tester, a model, found it. A rank's machine was cut off, the job was requeued, and the network returned. The rank's blocked `rename` installed the new job's half-written file over the last good
+checkpoint. A blocked `pwrite` changed a checkpoint that had been verified. Every call succeeded.
+
+The mount repeated its waiting calls under a new lease, and a descriptor without lost writes continued. Such calls now [fail after another client's change](../late-calls.md).
+
+Tests: `RandomLateCallScenario`, `LateCallScenario`, `test_late_calls.py`.
