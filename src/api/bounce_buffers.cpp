@@ -1,31 +1,12 @@
 #include "api/bounce_buffers.h"
 
-#include <sys/ioctl.h>
-
 #include <algorithm>
-#include <array>
 #include <ranges>
 #include <utility>
 
+#include "common/mapping_query.h"
+
 namespace leasefs::api {
-namespace {
-
-// The argument of PROCMAP_QUERY, which the headers of Linux have since 6.11.
-struct MappingQuery {
-  uint64_t size = sizeof(MappingQuery);
-  uint64_t flags = 0;
-  uint64_t address = 0;
-  uint64_t start_address = 0;
-  uint64_t end_address = 0;
-  std::array<uint64_t, 3> unused_results{};
-  uint64_t inode_number = 0;
-  uint32_t device_major = 0;
-  std::array<uint32_t, 7> unused_fields{};
-};
-static_assert(sizeof(MappingQuery) == 104);
-constexpr auto kQueryMapping = _IOWR('f', 17, MappingQuery);
-
-}  // namespace
 
 WritableFiles::WritableFiles() : mapping_table_(std::fopen("/proc/self/maps", "re"), std::fclose) {}
 

@@ -3,6 +3,7 @@
 import mmap
 import os
 import random
+import signal
 import subprocess
 import time
 from collections.abc import Callable
@@ -10,13 +11,13 @@ from pathlib import Path
 
 import pytest
 
-from applications.contention import mount_with_delay
+from applications.contention import mount_with_delay, repeat_in_children
 from applications.machines import Machines
 from applications.marks import needs_shared_mappings
 from applications.system_calls import fork_function, open_descriptor
 from cluster.test_user_keys import USER, write_user_config
 from support.cluster import Cluster
-from support.processes import wait_until
+from support.processes import stop_process, wait_until
 from support.users import needs_root
 
 pytestmark = needs_shared_mappings
@@ -126,3 +127,34 @@ def test_mount_with_a_per_user_key_saves_stores_and_follows_extensions(
 
     assert run_processes(use_file) == [0]
     assert other_path.read_bytes() == make_content(1, 1)
+
+
+def test_stat_of_a_mapped_file_evicts_no_paused_writer(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(lease="3s", eviction_timeout="600s")
+    path, other_mount = cluster.mount().path / "file", cluster.mount()
+    path.write_bytes(bytes(HEADER_SIZE))
+    with (open_descriptor(path) as descriptor, mmap.mmap(descriptor, 8) as header,
+          open_descriptor(other_mount.path / "file", os.O_WRONLY) as writer):
+        assert header[0] == 0
+        os.pwritev(writer, [RECORD], HEADER_SIZE, os.RWF_DSYNC)
+        os.pwrite(writer, RECORD, HEADER_SIZE + len(RECORD))
+        stop_process(other_mount.process.pid)
+        try:
+            assert path.stat().st_size >= HEADER_SIZE + len(RECORD)
+            time.sleep(4)  # Longer than the deadline of a recall.
+        finally:
+            other_mount.process.send_signal(signal.SIGCONT)
+        os.fsync(writer)
+    assert path.read_bytes() == make_content(0, 2)
+
+
+def test_header_is_saved_beside_a_steady_appender(cluster: Cluster) -> None:
+    path, other_path = [root / "file" for root in Machines(cluster, 2).paths]
+    path.write_bytes(bytes(HEADER_SIZE))
+    with open_descriptor(other_path, os.O_WRONLY | os.O_APPEND | os.O_DSYNC) as appender:
+        with repeat_in_children(lambda: os.write(appender, RECORD)):
+            wait_until(lambda: path.stat().st_size > HEADER_SIZE, "the appender writes")
+            assert run_processes(lambda: store_counters(path, [0] * 3)) == [0]
+    content = path.read_bytes()
+    assert content == make_content(3, (len(content) - HEADER_SIZE) // len(RECORD))

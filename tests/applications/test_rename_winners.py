@@ -97,3 +97,14 @@ def test_lookups_of_two_names_of_one_inode_succeed(cluster: Cluster, is_source_k
         subprocess.run(["mv", other_root / "source", other_root / "target"], check=True)
         os.close(os.open(root / "target", os.O_PATH))
     assert sorted(os.listdir(root)) == ["source"] * is_source_kept + ["target"]
+
+
+@needs_root
+def test_unidentified_caller_finds_a_name_that_another_machine_has_renamed(
+        cluster: Cluster) -> None:
+    root, other_root = cluster.mount(launcher=NEW_PID_NAMESPACE).path, cluster.mount().path
+    (other_root / "old").write_bytes(b"content")
+    with pytest.raises(FileExistsError):
+        (root / "old").mkdir()  # No request follows its lookup.
+    (other_root / "old").rename(other_root / "new")
+    assert (root / "new").read_bytes() == b"content"

@@ -18,6 +18,7 @@ class UnreleasedHandles {
  public:
   // Call it while the file system is mounted.
   void set_mount(const std::filesystem::path& mount_point, dev_t device);
+  [[nodiscard]] dev_t get_device() const { return device_; }
   // Call them when `thread_id` opens `handle`, and after its file is closed. Thread-safe.
   void add_handle(FuseHandle& handle, pid_t thread_id);
   void remove_handle(const FuseHandle& handle);

@@ -14,6 +14,12 @@ using PinState = client::SizePin::State;
 // A page stays cached this long after its read, so that the faulting thread gets to use it.
 constexpr Duration kMinCacheDuration = 2ms;
 
+// A process serves one mount.
+const std::shared_ptr<const int>& get_store_token() {
+  static const auto kToken = std::make_shared<const int>();
+  return kToken;
+}
+
 template <typename Function>
 void run_on_runtime(const Request& request, Function function) {
   request.get_file_system().context.get_runtime().run_locked(function);
@@ -59,7 +65,8 @@ Task<> drop_last_page(FileSystem& file_system, FileId file_id, std::shared_ptr<O
 // a failure. Otherwise increments `use_count`, which may be null.
 Task<std::shared_ptr<const client::SizePin>> pin_file_size(FileSystem& file_system,
                                                            std::shared_ptr<FuseHandle> handle,
-                                                           size_t* use_count) {
+                                                           size_t* use_count,
+                                                           bool is_optional = false) {
   LastPage& page = handle->inode->last_page;
   // The read or the change of the size for which the recall waits may be waiting for this request.
   if (page.is_recall_waiting && page.pinned_size.pin &&
@@ -77,7 +84,7 @@ Task<std::shared_ptr<const client::SizePin>> pin_file_size(FileSystem& file_syst
   client::SizePin::RecallHandler on_recall =
       [&file_system, file_id = handle->file_id, inode = std::weak_ptr(handle->inode)](
           Duration timeout) { return drop_last_page(file_system, file_id, inode.lock(), timeout); };
-  const auto pin = co_await file->pin_size(std::move(on_recall));
+  const auto pin = co_await file->pin_size(std::move(on_recall), is_optional);
   if (!pin) {
     spdlog::info("cannot pin the size of file {}: {}", handle->file_id, pin.error().message);
     co_return nullptr;
@@ -119,6 +126,7 @@ LastPageRead::LastPageRead(const Request& request, FuseHandle& handle, ByteRange
   run_on_runtime(request, [&] {
     LastPage& page = handle.inode->last_page;
     previous_pin_ = page.pinned_size.pin;
+    page.store_token = get_store_token();
     if (handle.allows_stores) page.reader = handle.weak_from_this();
     // The invalidation may be waiting for this read, which would wait for the recall.
     if (page.offset && range.overlaps({*page.offset, *page.offset + 1})) forget_cached_page(page);
@@ -176,12 +184,17 @@ SizeHold::SizeHold(const Request& request, FileId file_id, OpenInode& inode)
     : request_(request), inode_(inode) {
   if (!inode.may_have_stores()) return;
   const auto handle = select_pin_holder(request, file_id, inode);
-  is_counted_ = handle && request.run_task(pin_file_size(request.get_file_system(), handle,
-                                                         &inode.last_page.hold_count));
+  is_counted_ =
+      handle && request.run_task(pin_file_size(request.get_file_system(), handle,
+                                               &inode.last_page.hold_count, /*is_optional=*/true));
 }
 
 SizeHold::~SizeHold() {
   if (is_counted_) run_on_runtime(request_, [&] { --inode_.last_page.hold_count; });
+}
+
+bool has_file_with_stores() {
+  return get_store_token().use_count() > 1;
 }
 
 PinnedSize find_pinned_size(const Request& request, OpenInode& inode, uint64_t size) {

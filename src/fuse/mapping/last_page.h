@@ -34,8 +34,9 @@ struct LastPage {
   size_t hold_count = 0;           // Of SizeHold objects.
   bool is_recall_waiting = false;  // For those two counts, before it drops the page.
   LocalTime read_end_time;
-  std::weak_ptr<FuseHandle> reader;   // Of the last page read, if it allows stores.
-  std::optional<Promise<bool>> drop;  // Completes when that page has left the cache.
+  std::shared_ptr<const void> store_token;  // See has_file_with_stores().
+  std::weak_ptr<FuseHandle> reader;         // Of the last page read, if it allows stores.
+  std::optional<Promise<bool>> drop;        // Completes when that page has left the cache.
 };
 
 // Applies the rule to one read for the page cache of a file that may get stores.
@@ -62,7 +63,8 @@ class LastPageRead {
 };
 
 // Pins the size of a file that may have stores, and delays the recall of that pin for a limited
-// time. Create it before fetching a size that the kernel will apply.
+// time. Create it before fetching a size that the kernel will apply. It has no effect if another
+// writer does not answer, because a stat() must evict nobody.
 class SizeHold {
  public:
   SizeHold(const Request& request, FileId file_id, OpenInode& inode);
@@ -76,6 +78,8 @@ class SizeHold {
   bool is_counted_ = false;
 };
 
+// True if any open file of the process has had a LastPageRead, and so may have stores.
+bool has_file_with_stores();
 // Returns the pin if it is in effect, and no other handle has extended the file past `size`.
 PinnedSize find_pinned_size(const Request& request, OpenInode& inode, uint64_t size = kMaxFileSize);
 // Returns true if `pinned_size`, a result of find_pinned_size(), had not been revoked at that call.

@@ -7,6 +7,7 @@
 #include "fuse/guards/unchecked_readers.h"
 #include "fuse/intercept/regions.h"
 #include "fuse/operations/operations.h"
+#include "fuse/process/mapping_inspection.h"
 #include "fuse/process/process_inspection.h"
 #include "fuse/size/size_update.h"
 
@@ -155,6 +156,29 @@ Status invalidate_pages(const Request& request, const FuseHandle& handle) {
   // A notification needs no path and no permission. But it keeps /dev/fuse open while it waits, so
   // only the watchdog can end it after the daemon's death.
   fuse_lowlevel_notify_inval_inode(file_system.kernel_session, handle.file_id, 0, 0);
+  return {};
+}
+
+Status invalidate_pages_for_lock(const Request& request, const FuseHandle& handle) {
+  RETURN_IF_ERROR(invalidate_pages(request, handle));
+  FileSystem& file_system = request.get_file_system();
+  announce_blocking();
+  const auto mappings =
+      list_shared_mappings(request.get_thread_id(), file_system.unreleased_handles.get_device());
+  HandleList handles;
+  if (mappings) {
+    for (const SharedMapping& mapping : *mappings) {
+      const HandleList file_handles = file_system.open_files.list_handles(mapping.inode_number);
+      if (!file_handles.empty()) handles.push_back(file_handles.front());
+    }
+  } else if (has_file_with_stores()) {
+    handles = file_system.open_files.list_all_handles();
+    std::erase_if(handles, [](const auto& other) { return !other->inode->may_have_stores(); });
+  }
+  std::set<FileId> file_ids{handle.file_id};
+  for (const auto& other : handles) {
+    if (file_ids.insert(other->file_id).second) RETURN_IF_ERROR(invalidate_pages(request, *other));
+  }
   return {};
 }
 

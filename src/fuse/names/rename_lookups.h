@@ -41,7 +41,8 @@ class RenameLookups {
 
   Mutex mutex_;
   absl::flat_hash_map<Key, Lookup> lookups_ ABSL_GUARDED_BY(mutex_);
-  LocalTime removal_time_ ABSL_GUARDED_BY(mutex_);  // Of the expired lookups.
+  FileId refused_file_id_ ABSL_GUARDED_BY(mutex_) = 0;  // Of the last refusal for the thread id 0.
+  LocalTime removal_time_ ABSL_GUARDED_BY(mutex_);      // Of the expired lookups.
 };
 
 }  // namespace leasefs::fuse

@@ -99,7 +99,8 @@ void take_over_owner(const Request& request, FuseHandle& handle, const LockOwner
 Status request_lock(const Request& request, FuseHandle& handle, const pb::FileLock& lock,
                     bool wait) {
   // The request may release or downgrade a lock.
-  if (lock.type() != pb::LOCK_TYPE_EXCLUSIVE) RETURN_IF_ERROR(invalidate_pages(request, handle));
+  if (lock.type() != pb::LOCK_TYPE_EXCLUSIVE)
+    RETURN_IF_ERROR(invalidate_pages_for_lock(request, handle));
   if (lock.type() != pb::LOCK_TYPE_UNLOCKED) {
     take_over_owner(request, handle, {lock.owner(), lock.is_flock()});
   }
@@ -124,7 +125,7 @@ Status request_lock(const Request& request, FuseHandle& handle, const pb::FileLo
     state.is_marked_closing = false;
   }
   RETURN_IF_ERROR(status);
-  RETURN_IF_ERROR(invalidate_pages(request, handle));
+  RETURN_IF_ERROR(invalidate_pages_for_lock(request, handle));
   // The mount learns of a mapping only at its first access, which may follow this lock.
   if (decode_range(lock.range()).end == kMaxFileSize || handle.inode->has_cached_pages ||
       handle.inode->may_allow_stores()) {

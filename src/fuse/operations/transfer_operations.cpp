@@ -8,6 +8,7 @@
 #include "common/machine_clock.h"
 #include "fuse/guards/unchecked_readers.h"
 #include "fuse/guards/unchecked_writers.h"
+#include "fuse/mapping/mapped_buffers.h"
 #include "fuse/operations/direct_write.h"
 #include "fuse/operations/operations.h"
 #include "fuse/requests/request_buffer.h"
@@ -75,6 +76,8 @@ Status serve_read(const Request& request, size_t size, off_t offset, fuse_file_i
       handle.inode->kernel_size.may_be_below(offset + byte_count)) {
     RETURN_IF_ERROR(update_kernel_size(request, handle, InodeLock::kUnknown));
   }
+  if (!fills_page_cache)
+    RETURN_IF_ERROR(store_into_mapped_buffers(request, handle.file_id, offset, *buffers));
   reply_buffers(request, std::move(*buffers));
   return {};
 }

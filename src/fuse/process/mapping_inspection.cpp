@@ -1,5 +1,6 @@
 #include "fuse/process/mapping_inspection.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/sysmacros.h>
 
@@ -8,6 +9,7 @@
 #include <future>
 
 #include "common/combining_lock.h"
+#include "common/mapping_query.h"
 #include "common/units.h"
 #include "fuse/process/thread_status.h"
 
@@ -62,6 +64,28 @@ std::optional<bool> has_loaded_library(pid_t thread_id, std::string_view library
   return has_mapping(
       thread_id, [suffix = fmt::format("/{}", library_name)](
                      std::string_view, std::string_view rest) { return rest.ends_with(suffix); });
+}
+
+std::optional<std::vector<SharedMapping>> list_shared_mappings(pid_t thread_id, dev_t device,
+                                                               ByteRange addresses) {
+  const system::FileDescriptor table(
+      open(fmt::format("/proc/{0}/task/{0}/maps", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
+  std::vector<SharedMapping> mappings;
+  for (uint64_t address = addresses.offset; address < addresses.end;) {
+    // Without kShared, which would scan all higher mappings for one that is outside `addresses`.
+    MappingQuery query{.flags = MappingQuery::kCoveringOrNext, .address = address};
+    if (addresses.end == UINT64_MAX)
+      query.flags |= MappingQuery::kShared | MappingQuery::kFileBacked;
+    if (ioctl(table.get_number(), kQueryMapping, &query) != 0) {
+      return errno == ENOENT ? std::optional(std::move(mappings)) : std::nullopt;
+    }
+    if (query.start_address < addresses.end && (query.mapping_flags & MappingQuery::kShared) != 0 &&
+        makedev(query.device_major, query.device_minor) == device) {
+      mappings.push_back({{query.start_address, query.end_address}, query.inode_number});
+    }
+    address = query.end_address;
+  }
+  return mappings;
 }
 
 }  // namespace leasefs::fuse
