@@ -37,4 +37,5 @@ An evicted rank that had lost nothing can no longer continue in a file that othe
 
 - A job that overwrites a file in place, without a truncate or rename and within `eviction_timeout`, can get the blocked write of the old one.
 - A call whose path was resolved before the partition, and that waits for a directory's lock in the kernel throughout it, counts as new.
-- A write that is refused for this reason marks the file as a refused write from before the eviction does, because `ompio` ignores the error.
+- A write that is refused for this reason marks the file, unless that has been rewritten and renamed, because `ompio` ignores the error. Dating the refusal to the eviction was wrong:
+  the evicting truncate may be that of another rank of the same job.

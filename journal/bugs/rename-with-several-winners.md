@@ -10,3 +10,5 @@ the reply is `ESTALE`. The kernel resolves both paths again and reports `ENOENT`
 All threads of other PID namespaces have the id 0, so their lookups are kept by inode. Another such thread's `stat` of the same file between the two lookups can still hide the race.
 
 Test: `test_rename_winners.py`.
+
+The first version refused such a thread's lookup twice, also when the kernel had not cached the name. A tester, a model, found that `stat` then gave `ESTALE` after a failed `mkdir` and a rename. The directory's GETATTR now ends the refusal.

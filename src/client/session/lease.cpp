@@ -141,7 +141,6 @@ void Lease::apply_state(pb::Lease& state, LocalTime request_time) {
   server_map_version_ = state.server_map_version();
   pool_.get_link_monitor().set_cluster_client_count(link_.get_client_count());
   if (is_expired_) return;
-  end_time_ = request_time + duration_;
   origin_clock_.record_renewal(state, request_time, runtime_.get_time());
   callbacks_.on_renewed(*this, state, request_time);
 }

@@ -43,8 +43,6 @@ class Lease {
   [[nodiscard]] ClientId get_client_id() const { return client_id_; }
   [[nodiscard]] bool is_expired() const { return is_expired_; }
   [[nodiscard]] Duration get_duration() const { return duration_; }
-  // Until then, the metadata server evicts the client for no other one.
-  [[nodiscard]] LocalTime get_end_time() const { return end_time_; }
   [[nodiscard]] const SessionOptions& get_options() const { return options_; }
   WriteWaitRecorder& get_write_waits() { return write_waits_; }
   WaitLog& get_wait_log() { return wait_log_; }
@@ -211,7 +209,6 @@ class Lease {
   uint64_t verifier_;
   uint64_t connection_count_ = 0;
   Duration duration_{};
-  LocalTime end_time_;
   uint64_t server_map_version_ = 0;  // From the last CONNECT or RENEW.
   bool is_expired_ = false;
   bool has_lost_outcomes_ = false;  // As in pb::Connect::Reply.

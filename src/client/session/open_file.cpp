@@ -125,8 +125,7 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
       if (!layout.get_lease()->get_options().marks_lost_writes && layout.get_status() &&
           !has_error(status, ErrorCode::kInterrupted)) {
         session_.get_loss_reporter().report_unwritten_ranges(
-            get_refusal_layout(), RangeSet({range}), LossEffect::kMayBeIncomplete, INT64_MAX,
-            shared_->get_eviction_age());
+            get_refusal_layout(), RangeSet({range}), LossEffect::kMayBeIncomplete);
         if (!has_error(status, ErrorCode::kTimeout)) co_await session_.delay_failure();
       }
       co_return status;
@@ -454,7 +453,8 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
                          get_file_id());
   }
 
-  // The refusal of an outdated descriptor's write dates from the end of its earlier layout.
+  // The refusal of an outdated descriptor's write belongs to its earlier layout, whose reports a
+  // rewrite and a rename retire.
   [[nodiscard]] const Layout& get_refusal_layout() const {
     return shared_->is_outdated() ? shared_->get_previous_handle()->get_layout() : get_layout();
   }
@@ -517,8 +517,7 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
     }
     if (ranges.is_empty()) co_return Status();
     if (layout->get_ticket().empty()) co_return layout->get_status();
-    session_.get_loss_reporter().report_unwritten_ranges(*layout, ranges, effect, max_stamp,
-                                                         shared_->get_eviction_age());
+    session_.get_loss_reporter().report_unwritten_ranges(*layout, ranges, effect, max_stamp);
     co_await session_.delay_failure();
     co_return Status();
   }

@@ -52,10 +52,6 @@ bool SharedHandle::may_join(const pb::Open::Request& request, const OpenOptions&
          is_opened_by_root(reopen_request_) == is_opened_by_root(request);
 }
 
-Duration SharedHandle::get_eviction_age() const {
-  return eviction_time_ ? session_.get_runtime().get_time() - *eviction_time_ : 0s;
-}
-
 void SharedHandle::end_append() {
   reopen_request_.clear_append();
   handle_->set_append(false);
@@ -89,10 +85,7 @@ Task<Status> SharedHandle::replace_handle() {
                          "cannot reopen file {}: {}", handle_->get_layout().get_file_id(),
                          error.message);
   }
-  if (opened->has_foreign_change && !is_outdated() && is_taken_away(handle_->get_layout())) {
-    eviction_time_ = std::min(handle_->get_layout().get_lease()->get_end_time(),
-                              session_.get_runtime().get_time());
-  }
+  if (opened->has_foreign_change && is_taken_away(handle_->get_layout())) is_outdated_ = true;
   if (handle_->is_report_deferred()) unreported_handles_.push_back(handle_);
   remove_reopen_callback();
   previous_handle_ = std::exchange(handle_, std::move(opened->handle));

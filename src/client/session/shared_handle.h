@@ -78,9 +78,7 @@ class SharedHandle {
   void end_append();
   // True once another client has changed the file after an eviction or revocation of the layout.
   // That may be a requeued job, so the descriptors only read and append from then on.
-  [[nodiscard]] bool is_outdated() const { return eviction_time_.has_value(); }
-  // For an outdated one, an estimate of the time since then. Otherwise 0.
-  [[nodiscard]] Duration get_eviction_age() const;
+  [[nodiscard]] bool is_outdated() const { return is_outdated_; }
   // Makes close() count as the end of a killed program; see File::close_unfinished().
   void mark_unfinished() { is_unfinished_ = true; }
 
@@ -115,7 +113,7 @@ class SharedHandle {
   std::vector<const Descriptor*> descriptors_;
   size_t use_count_ = 0;
   bool is_unfinished_ = false;
-  std::optional<LocalTime> eviction_time_;
+  bool is_outdated_ = false;
   uint64_t reopen_timeout_count_ = 0;
   Status reopen_timeout_;  // The last one.
   Semaphore reopen_mutex_;

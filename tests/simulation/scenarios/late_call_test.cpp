@@ -193,7 +193,8 @@ TEST_F(LateCallScenario, EvictedDescriptorOnlyReadsAndAppendsAfterAnotherClients
   EXPECT_THAT(run_task(file->close()), is_ok());
   simulator.run_for(1s);
   EXPECT_EQ(read_text("/state"), std::string(kNewText) + "+");
-  EXPECT_FALSE(fetch_attributes("/state").may_be_incomplete());
+  // The truncate may have been that of another rank, whose file lacks the refused write.
+  EXPECT_TRUE(fetch_attributes("/state").may_be_incomplete());
 }
 
 TEST_F(LateCallScenario, EvictedDescriptorOfAnUnchangedFileContinues) {
