@@ -30,6 +30,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [fenced-recalls](fenced-recalls.md) | A new epoch after each round of recalls | P2 without an exception, and no fence in a checkpoint |
 | [clock-violations](clock-violations.md) | A probe before each commit, and a drift allowance that narrows to the measured rate | A stopped clock fails the commit; it had reordered 10 of 10 writes |
 | [incomplete-mark](incomplete-mark.md) | A mount reports the ranges of lost writes, and the file keeps them | Lost bytes give `EIO` in place of zeros, and the file cannot be renamed |
+| [late-calls](late-calls.md) | Each inode records who has changed it last | A call that outlasts its client's lease fails only after another client's change |
 | [remaining-losses](remaining-losses.md) | Lost tails, `mv`, restores of restrictions and silent readers; what became of each loss of 0.2.0 | The causes of the rows that stay open |
 | [loss-rules](loss-rules.md) | A loss has the time of its write call; `require_complete` checks each read; idle layouts; a model of the rules | The comparison with the model fails on 0.3.0 |
 | [two-loss-states](two-loss-states.md) | Two states with exact rules; replicas record lost writes and verify rewrites; a rank is known by its environment | None of 24 jobs of three MPI libraries replaced its checkpoint at a quota or on a full cluster |
@@ -147,6 +148,7 @@ Some decisions have been [superseded](#superseded-decisions).
 | [fuse-kernel-size](fuse-kernel-size.md) | The kernel's cached size is never raised, and a barrier corrects it | No wrong size; 64 ranks per mount extend a file in strided records up to a third more slowly |
 | [fuse-appends](fuse-appends.md) | The layout is kept until the mount has taken the inode lock, which shows that the call has ended | A split append stays contiguous |
 | [mapped-last-page](mapped-last-page.md) | The mount pins the size while a partial last page is cached | Stores are saved while other machines extend the file |
+| [size-changes-under-the-pin](size-changes-under-the-pin.md) | Only threads whose end can be proved change the kernel's size of a mapped file | No write-back saves the kernel's zeros; errors beside `stat` fell from 71% of the files to about 1% |
 | [fuse-kernel-connection](fuse-kernel-connection.md) | The mount reads /dev/fuse and answers INIT itself | It starts with libfuse 3.18.3, and follows the kernel's limits |
 | [fuse-mappings](fuse-mappings.md) | Write-back checks a digest of each page, and writes the difference | A conflicting store fails instead of being lost, and no temporary file is needed |
 | [fuse-names](fuse-names.md) | A moved directory gets a new node when the kernel retries | No `ESTALE` after another machine has moved a directory |
@@ -227,13 +229,21 @@ Fixed; an entry names any part that remains:
 - [Busy clients starved a distant reader and a distant rename](bugs/distant-client-starves.md)
 - [A write got ENOSPC while its file was leaving two full disks](bugs/enospc-while-leaving-full-disks.md)
 - [Leases and layouts ended although no request waited for them](bugs/eviction-without-a-waiting-request.md)
+- [A machine that returned damaged the checkpoint of the requeued job](bugs/late-call-damages-requeued-job.md)
+- [The late request of a keyless command undid later work](bugs/late-keyless-command.md)
+- [A mapped counter under a lock file lost half of its increments](bugs/lock-file-guards-no-mapping.md)
 - [A running program mixed two builds, or died of `chmod`](bugs/program-change-detection.md)
 - [A failover or a full quota deleted the file of a deferred open](bugs/deferred-open-loses-file.md)
+- [Bytes that `read` delivered into a mapping were lost](bugs/read-into-mapping.md)
+- [One rename succeeded on several machines](bugs/rename-with-several-winners.md)
 - [A restarted mount forgot a lost lock](bugs/restart-forgets-lost-locks.md)
 - [A killed waiter left its lock to a shared descriptor](bugs/killed-waiter-keeps-lock.md)
 - [A connection reset leaked a lock](bugs/reordered-lock-replies.md)
 - [An append after a reopen gave `EINTR`](bugs/append-of-reused-handle.md)
 - [The commit of an earlier write replaced a set modification time](bugs/commit-replaces-set-time.md)
+- [The size pin evicted a paused writer, and an appender starved it](bugs/size-pin-evicts-or-starves.md)
+- [`touch` beside a mapped store replaced saved records with zeros](bugs/size-reply-zeroes-mapped-page.md)
+- [A migration made a long write overwrite a later one](bugs/split-write-is-repeated.md)
 - [A truncate could overtake a killed `copy_file_range`](bugs/truncate-overtakes-copy.md)
 - [A hung disk stopped all reads and writes of its server, also after its replacement](bugs/hung-disk-holds-shared-budgets.md)
 - [Reads hid hung writes, `ENODATA` failed no disk, and `EMFILE` failed all of them](bugs/disk-faults-misjudged.md)
@@ -243,6 +253,7 @@ Fixed; an entry names any part that remains:
 - [After a failover, one late client filled an empty cluster or quota](bugs/presumed-grants-fill-cluster.md)
 - [A recall behind a migration revoked a healthy writer](bugs/recall-behind-migration.md)
 - [A recall waited for other files, and stopped other jobs](bugs/recall-waits-for-other-files.md)
+- [A mount with a per-user key lost every store into a mapping](bugs/user-key-loses-mapped-stores.md)
 - [Calls that waited for one server stopped the whole mount](bugs/waiting-calls-hold-client-limits.md)
 - [All locks above 4 EiB were one lock](bugs/locks-beyond-the-largest-file.md)
 - [Killing a job created a replica on every stripe of its files](bugs/aborts-create-replicas.md)

@@ -104,7 +104,8 @@ def test_evicted_descriptors_spare_the_requeued_job(start_cluster: Callable[...,
         assert read_result(rank) == "EIO"
         assert execute_line(rank, "os.ftruncate(descriptor, 1)") == "EIO"
         execute_successfully(rank, "assert os.pread(descriptor, 100, 0) == b'requeued'")
-        execute_successfully(idle_writer, "os.pwrite(descriptor, b'late', 3)", "os.fsync(descriptor)")
+        execute_successfully(idle_writer, "os.pwrite(descriptor, b'late', 3)",
+                             "os.fsync(descriptor)")
         log.write(b"late\n")
     assert {path.name: path.read_bytes() for path in other_root.iterdir()} == {
         "state": b"requeued", "unchanged": b"oldlate", "log": b"requeued\nlate\n"}
