@@ -14,7 +14,8 @@ An independent tester, a model, found the first four. The last was found by comp
 
 ## Cost
 
-While the user database is down, holders of per-user keys can open nothing. Hard links to other users' files are refused even on machines that turn the protection off.
+While the user database is down, holders of per-user keys can open nothing. Hard links to other users' files are refused even on machines that turn the protection off, and for a process that has `CAP_FOWNER` or `CAP_DAC_OVERRIDE` without being root.
+A second tester found the latter; the server honours those two capabilities in no call.
 
 ## Tests
 

@@ -126,10 +126,9 @@ void NameLeases::store_path(Lease& lease, const pb::StatPath::Request& request,
   if (request.needs_leases()) count_uses(request, reply, reply.has_lease());
 }
 
-Task<> NameLeases::apply_revocations(const pb::CacheLease& revocations) {
+void NameLeases::apply_revocations(const pb::CacheLease& revocations) {
   Lease& lease = *session_.get_current_lease();
   if (revocations.client_id() == lease.get_client_id()) apply_lease(lease, revocations, {});
-  co_return;
 }
 
 NameCache& NameLeases::get_cache() const {

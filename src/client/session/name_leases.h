@@ -39,7 +39,7 @@ class NameLeases {
                   const pb::StatPath::Reply& reply, LocalTime request_time);
   // Call it for each open of a file. Programs that open many files use few of the subdirectories.
   void record_open() { walk_length_ -= std::min<size_t>(walk_length_, 1); }
-  Task<> apply_revocations(const pb::CacheLease& revocations);
+  void apply_revocations(const pb::CacheLease& revocations);
 
  private:
   [[nodiscard]] NameCache& get_cache() const;

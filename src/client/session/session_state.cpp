@@ -319,7 +319,7 @@ Task<Result<rpc::Response<pb::RevokeView>>> SessionState::serve_view_revocation(
 
 Task<Result<rpc::Response<pb::RevokeCache>>> SessionState::serve_cache_revocation(
     rpc::Call<pb::RevokeCache> call) {
-  co_await name_leases_.apply_revocations(call.request.lease());
+  name_leases_.apply_revocations(call.request.lease());
   co_await deferred_opens_.complete_revoked_opens();
   co_return pb::RevokeCache::Reply();
 }

@@ -287,7 +287,7 @@ Status RecordApplier::apply_mutation(const stored::Mutation& mutation) {
       return put_migration(mutation.put_migration());
     case Kind::kFinishMigration:
       return finish_migration(mutation.finish_migration());
-    default:
+    case Kind::KIND_NOT_SET:
       break;
   }
   return make_error(ErrorCode::kCorrupt, "the record has a mutation of an unknown kind");
