@@ -62,7 +62,8 @@ Result<metadata::MetadataServerOptions> MetadataSettings::build_options() const 
   result.advertised_address = server.replace_wildcard_host().value_or(server.listen_address);
   result.mirror_count = mirror_count;
   result.stripe_unit = stripe_unit;
-  result.allows_erasure_coding = std::getenv("LEASEFS_TEST_ERASURE_CODING") != nullptr;
+  const char* test_switch = std::getenv("LEASEFS_TEST_ERASURE_CODING");
+  result.allows_erasure_coding = test_switch != nullptr && std::string_view(test_switch) == "1";
   return result;
 }
 

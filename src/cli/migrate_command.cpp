@@ -31,9 +31,10 @@ struct ListedFile {
   uint64_t data_bytes = 0;
 };
 
-// Lists each inode once.
+// Lists each inode once. Prints the error of each directory that it may not list.
 Result<std::vector<ListedFile>> list_files(admin::BlockingSession& session,
-                                           const admin::ClusterPath& root, bool is_recursive) {
+                                           const admin::ClusterPath& root, bool is_recursive,
+                                           size_t& skipped_directory_count) {
   std::vector<ListedFile> files;
   std::set<FileId> file_ids;
   const auto add_file = [&](const admin::ClusterPath& path, const pb::Attributes& attributes,
@@ -53,7 +54,13 @@ Result<std::vector<ListedFile>> list_files(admin::BlockingSession& session,
     return make_error(ErrorCode::kIsDirectory, "{} is a directory; use -r for the files below it",
                       root.text);
   } else {
-    RETURN_IF_ERROR(admin::walk_tree(session, root, add_file));
+    const auto skip_directory = [&](const std::string& /*path*/, const Error& error) -> Status {
+      if (error.code != ErrorCode::kAccessDenied) return tl::unexpected(error);
+      fmt::print(stderr, "leasefs: {}\n", escape_text(error.message));
+      ++skipped_directory_count;
+      return {};
+    };
+    RETURN_IF_ERROR(admin::walk_tree(session, root, add_file, skip_directory));
   }
   return files;
 }
@@ -154,7 +161,9 @@ Status migrate_files(ClusterConnection& cluster, const MigrateOptions& options) 
   }
   ASSIGN_OR_RETURN(const auto root, cluster.resolve_path(options.path, FinalSymlink::kFollow));
   ASSIGN_OR_RETURN(auto* session, cluster.get_session());
-  ASSIGN_OR_RETURN(auto files, list_files(*session, root, options.is_recursive));
+  size_t skipped_directory_count = 0;
+  ASSIGN_OR_RETURN(auto files,
+                   list_files(*session, root, options.is_recursive, skipped_directory_count));
   const size_t file_count = files.size();
   Json result{{"path", options.path}};
   result.update(TreeMigration(*session, std::move(files), std::move(request)).run_migrations());
@@ -163,6 +172,10 @@ Status migrate_files(ClusterConnection& cluster, const MigrateOptions& options) 
     print_text("Earlier metadata backups do not cover the converted files; take a new one.\n");
   }
   const uint64_t failed_count = result["failed_file_count"];
+  if (failed_count == 0 && skipped_directory_count > 0) {
+    return make_error(ErrorCode::kAccessDenied, "{} directories were skipped",
+                      skipped_directory_count);
+  }
   if (failed_count == 0) return {};
   return make_error(ErrorCode::kIo, "{} of {} files were not migrated", failed_count, file_count);
 }

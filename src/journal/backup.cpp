@@ -19,6 +19,7 @@ Status BackupReader::restore_state(std::string_view bytes) {
 }
 
 Backup BackupReader::take_backup() {
+  taken_position_ = replayer_.get_position();
   backup_.set_index(replayer_.get_position().index);
   backup_.set_term(replayer_.get_position().term);
   return std::exchange(backup_, {});
@@ -58,12 +59,24 @@ Task<Result<Backup>> BackupReader::read_backup(uint64_t minimum_index) {
   }
 }
 
-Task<Result<Backup>> BackupReader::read_increment(Duration wait) {
-  const uint64_t writer_id = replayer_.get_position().writer_id;
-  CO_RETURN_IF_ERROR(co_await replayer_.replay_entries(wait));
-  if (replayer_.get_position().writer_id != writer_id) {
-    co_return make_error(ErrorCode::kNotActive, "the journal has a new leader");
+// A new leader's entry may belong to a new journal with the same id. Writer ids are random, so that
+// journal lacks the entry that was read last.
+Task<Status> BackupReader::check_same_journal() {
+  if (replayer_.get_position().writer_id == taken_position_.writer_id) co_return Status();
+  if (taken_position_.writer_id != 0) {
+    CO_ASSIGN_OR_RETURN(const auto entries,
+                        co_await store_.read_entries(taken_position_.index, 0s));
+    if (!entries.empty() &&
+        decode_entry(entries[0]).value_or(Entry()).writer_id() == taken_position_.writer_id) {
+      co_return Status();
+    }
   }
+  co_return make_error(ErrorCode::kNotActive, "the new leader may have another journal");
+}
+
+Task<Result<Backup>> BackupReader::read_increment(Duration wait) {
+  CO_RETURN_IF_ERROR(co_await replayer_.replay_entries(wait));
+  CO_RETURN_IF_ERROR(co_await check_same_journal());
   co_return take_backup();
 }
 

@@ -14,8 +14,8 @@ class BackupReader final : private StateMachine {
   // Returns the latest snapshot and the whole records after it, up to `minimum_index` at least.
   Task<Result<Backup>> read_backup(uint64_t minimum_index);
   // Returns the records of the next entries, without a state. Waits up to `wait` for an entry.
-  // Fails with kNotActive at another leader's entry, which may belong to a new journal with the
-  // same id. After an error that is not transient, read_backup() must come first.
+  // Fails with kNotActive at an entry that may belong to a new journal with the same id. After an
+  // error that is not transient, read_backup() must come first.
   Task<Result<Backup>> read_increment(Duration wait);
 
  private:
@@ -27,11 +27,13 @@ class BackupReader final : private StateMachine {
   void end_term() override {}
 
   Task<Status> replay_journal(uint64_t minimum_index);
+  Task<Status> check_same_journal();
   Backup take_backup();
 
   Store& store_;
   Replayer replayer_{store_, *this};
   Backup backup_;
+  LogPosition taken_position_;  // The end of the last result.
 };
 
 Task<Result<Backup>> read_backup(Store& store, uint64_t minimum_index);

@@ -126,7 +126,7 @@ class ActiveService {
   QuotaService quotas_{term_, space_, quota_grants_};
   TrashService trash_{term_, directory_leases_, quota_grants_};
   FindService find_{term_, grace_, directory_leases_};
-  LostFoundService lost_found_{term_, directory_leases_};
+  LostFoundService lost_found_{term_, directory_leases_, quota_grants_};
   MigrationService migrations_{term_,           sessions_,         servers_,
                                conflict_queue_, directory_leases_, rewrites_};
   CommandAttributes command_attributes_{term_, attributes_, trash_};

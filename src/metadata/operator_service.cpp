@@ -98,6 +98,10 @@ Result<pb::SetDraining::Reply> OperatorService::set_draining(
   stored::Record record;
   stored::Server& server = *record.add_mutations()->mutable_put_server() =
       term_.state.get_server(server_id);
+  if (request.is_draining() && !server.is_draining()) {
+    server.set_drain_start_ns(term_.runtime.get_wall_time_ns());
+    server.set_drain_start_next_id(term_.state.next_id);
+  }
   server.set_is_draining(request.is_draining());
   if (request.has_copy_bytes_per_second()) {
     stored::Settings& settings = *record.add_mutations()->mutable_set_settings() =

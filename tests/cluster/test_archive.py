@@ -138,3 +138,16 @@ def test_new_cluster_in_an_emptied_etcd_is_not_archived(start_cluster: StartClus
     assert {path: path.read_bytes() for path in list_archive_files(cluster)} == archived
     restore_cluster(cluster, cluster.directory / "archive")
     files.verify_files()
+
+
+def test_archive_continues_its_file_after_a_failover(start_cluster: StartCluster) -> None:
+    """A new file begins with a copy of all metadata, during which the archive would lag."""
+    cluster = start_cluster(data_servers=2, metadata_servers=2)
+    start_archiver(cluster)
+    wait_until_archived(cluster)
+    archive_files = list_archive_files(cluster)
+    cluster.kill_nodes(cluster.get_active_metadata_server())
+    name = wait_until_archived(cluster)
+    assert list_archive_files(cluster) == archive_files
+    restore_cluster(cluster, cluster.directory / "archive")
+    cluster.run_command("stat", f"/{name}")

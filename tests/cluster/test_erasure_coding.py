@@ -49,8 +49,20 @@ def verify_without_servers(files, *nodes):
     files.verify_files()
 
 
-def test_erasure_coding_is_refused_unless_it_is_enabled(start_cluster, monkeypatch):
+def test_restore_does_not_enable_erasure_coding(start_coded_cluster):
+    cluster = start_coded_cluster(4, scheme="2+2", metadata_servers=1)
+    backup_path = restores.take_backup(cluster)
+    ExpectedFiles(cluster).write_range("/coded/file", 0, 1000)
+    restores.wait_until_fsck_passes(cluster)
+    del cluster.environment[ENABLING_VARIABLE]
+    assert restores.restore_cluster(cluster, backup_path)["diverged_replica_count"] == 4
+
+
+@pytest.mark.parametrize("value", [None, "0"])
+def test_erasure_coding_is_refused_unless_it_is_enabled(start_cluster, monkeypatch, value):
     monkeypatch.delenv(ENABLING_VARIABLE, raising=False)
+    if value is not None:
+        monkeypatch.setenv(ENABLING_VARIABLE, value)
     cluster = start_cluster(data_servers=4)
     mount = cluster.mount()
     for command in (["mkdir", "/coded"], ["put", __file__, "/file"], ["striping", "set", "/"],

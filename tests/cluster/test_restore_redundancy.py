@@ -7,11 +7,12 @@ import pytest
 
 from cluster.restores import (StartCluster, create_file, get_file_id, get_lost_causes,
                               list_lost_files, list_stripe_servers, recover_file,
-                              recover_known_files, restore_cluster, take_backup,
+                              recover_known_files, restore_backup, restore_cluster,
+                              run_metadata_command, start_in_turn, take_backup,
                               wait_until_fsck_passes)
 from cluster.workloads import MIB, ExpectedFiles, generate_bytes
 from support.cluster import Cluster
-from support.processes import wait_until
+from support.processes import pause_process, wait_until
 from support.users import expect_command_error
 
 
@@ -135,3 +136,29 @@ def test_export_refuses_replicas_of_different_files(cluster: Cluster) -> None:
     expect_command_error(cluster, "different files", "lost-found", "export", "diverged-1-7-0.log",
                          "diverged-1-8-1.log", "--output", output_path)
     assert not output_path.exists()
+
+
+def test_hung_server_can_be_abandoned(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=3, metadata_servers=1)
+    files = ExpectedFiles(cluster).write_files(count=1, size=MIB)
+    wait_until_fsck_passes(cluster)
+    restore_backup(cluster, take_backup(cluster))
+    start_in_turn(cluster, cluster.list_nodes("ds"))
+    with pause_process(cluster.get_pid("ds1")):
+        result = run_metadata_command(cluster, "finish-restore", "--abandon=ds1", check=False)
+        assert result.returncode == 0, result.stderr
+        files.verify_files()
+    cluster.kill_nodes("ds1")
+
+
+def test_recovered_file_must_fit_the_quota_of_its_directory(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(data_servers=2, metadata_servers=1)
+    cluster.run_command("mkdir", "/project")
+    cluster.run_command("quota", "set", "--directory", "/project", "--bytes", MIB)
+    backup_path = take_backup(cluster)
+    ExpectedFiles(cluster).write_range("/file", 0, 2 * MIB)
+    wait_until_fsck_passes(cluster)
+    restore_cluster(cluster, backup_path)
+    [file_id] = list_lost_files(cluster)
+    expect_command_error(cluster, "quota", "lost-found", "recover", file_id, "/project/file")
+    recover_file(cluster, file_id, "/file")

@@ -109,3 +109,11 @@ def test_user_without_a_key_changes_only_own_directories(cluster):
     assert json.loads(run_as_user("show", "own", "--json").stdout)["stripe_count"] == 1
     assert "not permitted" in run_as_user("set", "shared", "--stripe-count=1").stderr
     assert get_settings(cluster, "striping show", "/shared")[1] == 0
+
+
+def test_size_of_a_copied_file_only_lowers_the_stripe_count_of_its_directory(cluster, tmp_path):
+    cluster.run_command("mkdir", "/run", "--stripe-count", 2, "--stripe-unit", "64K")
+    for size, stripe_count in [(1000, 1), (1 << 20, 2)]:
+        (tmp_path / "source").write_bytes(os.urandom(size))
+        cluster.run_command("put", tmp_path / "source", f"/run/{size}")
+        assert cluster.run_json_command("layout", f"/run/{size}")["stripe_count"] == stripe_count

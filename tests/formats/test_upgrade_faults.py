@@ -102,26 +102,29 @@ def test_commit_of_a_forgotten_layout_stays_readable(start_cluster: StartCluster
     """Release 0.3.0 has made such a file unreadable. LegacyCommitTest has the short form."""
     if not is_soak:
         pytest.skip("it opens 65,600 descriptors")
-    cluster = start_release(start_cluster, LAST_FORMAT_5_RELEASE, snapshot_entries=1_000_000)
+    cluster = start_cluster(data_servers=2, binary=get_release_binary(LAST_FORMAT_5_RELEASE),
+                            snapshot_entries=1_000_000)
     mounted = MountedFiles(cluster)
     local_path = mounted.get_local_path("/shared")
     content = generate_bytes(FORGETTING_DESCRIPTOR_COUNT + 1)
 
-    def write_byte(offset: int) -> None:
-        with open(local_path, "r+b", buffering=0) as file:
-            os.pwrite(file.fileno(), content[offset:offset + 1], offset)
+    def write_byte(descriptor: int, offset: int) -> None:
+        os.pwrite(descriptor, content[offset:offset + 1], offset)
+        os.close(descriptor)
 
-    with open(local_path, "wb", buffering=0) as first_file, ThreadPoolExecutor(64) as pool:
-        list(pool.map(write_byte, range(1, len(content))))
-        first_file.write(content[:1])
+    first_descriptor = os.open(local_path, os.O_WRONLY | os.O_CREAT)
+    with ThreadPoolExecutor(64) as pool:
+        list(pool.map(lambda offset: write_byte(os.open(local_path, os.O_WRONLY), offset),
+                      range(FORGETTING_DESCRIPTOR_COUNT)))
+    write_byte(first_descriptor, FORGETTING_DESCRIPTOR_COUNT)
     mounted.record_write("/shared", 0, content)
     files = mounted.take_expected_files()
     wait_until_fsck_passes(cluster)
     if is_upgraded_twice:
-        cluster.kill_nodes("mds0", *cluster.list_nodes("ds"))
+        cluster.kill_nodes(*cluster.list_nodes("mds"), *cluster.list_nodes("ds"))
         cluster.binary = get_release_binary("3661baf9")
         cluster.start_all_nodes()
-        cluster.wait_for_status(lambda status: status["health"] == "error", "the stripe is lost")
+        assert cluster.run_command("get", "/shared", os.devnull, check=False).returncode != 0
     cluster.upgrade()
     files.verify_without_each_server()
 

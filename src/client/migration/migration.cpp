@@ -52,6 +52,7 @@ class Migration {
     pb::Open::Request open;
     *open.mutable_location() = request_.location;
     open.set_read(true);
+    open.set_keeps_access_time(true);
     open.set_iomode(pb::IOMODE_READ);
     CO_ASSIGN_OR_RETURN(const OpenedHandle source, co_await session_.open_handle(open, {}));
     const Layout& layout = source.handle->get_layout();
@@ -59,8 +60,9 @@ class Migration {
     CO_ASSIGN_OR_RETURN(const auto striping,
                         select_striping(*layout.get_placement(), request_.settings));
     if (!striping) co_return false;
-    CO_ASSIGN_OR_RETURN(auto target_request,
-                        co_await create_target(layout.get_file_id(), *striping));
+    auto creation = co_await create_target(layout.get_file_id(), *striping);
+    if (has_error(creation, ErrorCode::kExists)) co_return false;  // With the cluster's defaults.
+    CO_ASSIGN_OR_RETURN(auto target_request, std::move(creation));
     FileCopier copier(session_, *source.handle, std::move(target_request),
                       std::bind_front(&Migration::yield_to_writers, this));
     CO_RETURN_IF_ERROR(co_await run_passes(copier));

@@ -215,7 +215,9 @@ Task<std::shared_ptr<File>> DeferredOpens::try_open(const pb::Open::Request& req
   if (!may_defer()) co_return nullptr;
   pb::Open::Request later_request = request;
   if (request.iomode() == pb::IOMODE_NONE) later_request.set_iomode(pb::IOMODE_READ);
-  if (!is_read_only(later_request) || !request.location().path().empty()) co_return nullptr;
+  if (!is_read_only(later_request) || request.keeps_access_time() ||
+      !request.location().path().empty())
+    co_return nullptr;
   is_requested_ = true;
   if (scope_.get_task_count() == 0) scope_.spawn(run_deferral());
   if (!is_enabled() || !co_await session_.get_name_leases().confirm_file(file_id) ||

@@ -170,6 +170,8 @@ Task<> SessionState::run_close(std::shared_ptr<SharedHandle> shared) {
 }
 
 void SessionState::close_read_only(OpenResult opened, const pb::Open::Request& request) {
+  // A later open would use the handle without telling the metadata server.
+  if (request.keeps_access_time()) return;
   if (!is_read_only(request) || find_leased_file(request.location()) == nullptr) return;
   if (const Layout& layout = opened.get_layout(); is_soft_layout_id(layout.get_id()) &&
                                                   layout.get_lease() == lease_ &&

@@ -32,6 +32,7 @@ pb::Open::Request encode_open(const Request& request, pb::Location location, int
   message.set_write((flags & O_ACCMODE) != O_RDONLY);
   message.set_append(message.write() && (flags & O_APPEND) != 0);
   message.set_truncate((flags & O_TRUNC) != 0);
+  message.set_keeps_access_time((flags & O_NOATIME) != 0);
   message.set_execute((flags & kOpenForExecution) != 0);
   return message;
 }

@@ -24,7 +24,7 @@ struct PathArgument {
 PathArgument describe_open(size_t index, uint64_t flags) {
   constexpr uint64_t kOtherUses = O_ACCMODE | O_CREAT | O_TRUNC | O_DIRECTORY | O_PATH;
   const uint64_t use = flags & (kOtherUses | O_EXCL) & ~uint64_t{O_CREAT};
-  return {index, (flags & O_CREAT) != 0, (flags & kOtherUses) == O_RDONLY,
+  return {index, (flags & O_CREAT) != 0, (flags & (kOtherUses | O_NOATIME)) == O_RDONLY,
           use == O_WRONLY || use == O_RDWR ? std::optional(static_cast<int>(flags)) : std::nullopt};
 }
 

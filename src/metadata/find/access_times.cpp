@@ -86,6 +86,7 @@ bool AccessTimes::is_open(const File& file) const {
 }
 
 void AccessTimes::record_close(FileId file_id, LayoutId layout_id) {
+  if (term_.soft_layouts.remove_unused_mark(layout_id)) return;
   const Inode* inode = term_.state.find_inode(file_id);
   if (inode == nullptr) return;
   inode->close_time_ns = std::max(inode->close_time_ns, term_.runtime.get_wall_time_ns());
@@ -102,10 +103,11 @@ Task<> AccessTimes::refresh_open_files() {
       if (client == nullptr) continue;
       std::vector<FileId> file_ids;
       for (const Layout* layout : state.prefetch_layouts(client->layout_ids)) {
-        if (layout->may_read) file_ids.push_back(layout->file_id);
+        if (layout->may_read && !term_.soft_layouts.is_unused(layout->id))
+          file_ids.push_back(layout->file_id);
       }
       for (const Layout* layout : term_.soft_layouts.list_client_layouts(client_id)) {
-        file_ids.push_back(layout->file_id);
+        if (!term_.soft_layouts.is_unused(layout->id)) file_ids.push_back(layout->file_id);
       }
       for (const FileId file_id : file_ids) {
         record_access_time(term_, file_id);

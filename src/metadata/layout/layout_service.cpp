@@ -198,7 +198,8 @@ Task<Result<LayoutId>> LayoutService::open_layout(const Caller& caller,
       }
     }
     if (is_read_only(request)) {
-      const Layout* layout = grant_soft_layout(term_, *path.inode, caller.client_id);
+      const Layout* layout =
+          grant_soft_layout(term_, *path.inode, caller.client_id, request.keeps_access_time());
       if (layout != nullptr) co_return layout->id;
     }
     if (request.write() && !may_join_layout(caller, request, *file) &&

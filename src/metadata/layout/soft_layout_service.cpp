@@ -41,13 +41,16 @@ size_t count_layouts(const Term& term, const Client& client) {
          term.soft_layouts.count_client_layouts(client.identity.client_id());
 }
 
-const Layout* grant_soft_layout(Term& term, const Inode& inode, ClientId client_id) {
+const Layout* grant_soft_layout(Term& term, const Inode& inode, ClientId client_id,
+                                bool keeps_access_time) {
   if (!inode.is_regular() || inode.link_count == 0 ||
       count_layouts(term, term.state.clients.at(client_id)) >= kMaxLayoutCount) {
     return nullptr;
   }
-  record_access_time(term, inode.get_id());
-  return term.soft_layouts.create_layout(inode.get_id(), client_id);
+  if (!keeps_access_time) record_access_time(term, inode.get_id());
+  const Layout* layout = term.soft_layouts.create_layout(inode.get_id(), client_id);
+  if (layout != nullptr && keeps_access_time) term.soft_layouts.mark_unused(layout->id);
+  return layout;
 }
 
 void reclaim_soft_layouts(Term& term, const Client& client, const pb::Connect::Request& request) {

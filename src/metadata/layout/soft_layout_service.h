@@ -12,7 +12,8 @@ inline constexpr size_t kMaxLayoutCount = 65'536;
 size_t count_layouts(const Term& term, const Client& client);
 // Returns null if the open needs a journaled layout. The caller has checked the read permission.
 // It may journal the access time, for which the reply must wait.
-const Layout* grant_soft_layout(Term& term, const Inode& inode, ClientId client_id);
+const Layout* grant_soft_layout(Term& term, const Inode& inode, ClientId client_id,
+                                bool keeps_access_time = false);
 // Restores the soft layouts of earlier terms. Call it before grace releases `client`.
 void reclaim_soft_layouts(Term& term, const Client& client, const pb::Connect::Request& request);
 // Moves `layout_id` into the journal if it is a soft layout, which invalidates pointers to it.

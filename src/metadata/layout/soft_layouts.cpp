@@ -78,7 +78,9 @@ void SoftLayouts::move_to_record(const Layout& layout, stored::Record& record) {
   message.set_client_id(layout.client_id);
   message.set_may_read(true);
   layout.segments.encode_segments(*message.mutable_segments());
+  const bool was_unused = is_unused(layout.id);
   remove_layout(layout.id);
+  if (was_unused) mark_unused(message.layout_id());
 }
 
 }  // namespace leasefs::metadata

@@ -29,6 +29,12 @@ class SoftLayouts {
   bool remove_layout(LayoutId id);
   // Removes the layout, and adds its journaled form to `record`.
   void move_to_record(const Layout& layout, stored::Record& record);
+  // Neither the open nor the close of such a layout is a use of its file; see AccessTimes. The mark
+  // lasts for this term, also in the journal.
+  void mark_unused(LayoutId id) { unused_ids_.insert(id); }
+  [[nodiscard]] bool is_unused(LayoutId id) const { return unused_ids_.contains(id); }
+  // Returns false if the layout had no mark.
+  bool remove_unused_mark(LayoutId id) { return unused_ids_.erase(id) > 0; }
   // `observer` is called for each removed layout.
   void set_removal_observer(std::function<void(FileId, LayoutId)> observer) {
     removal_observer_ = std::move(observer);
@@ -40,6 +46,7 @@ class SoftLayouts {
   std::map<LayoutId, Layout> layouts_;
   absl::btree_set<std::tuple<FileId, ClientId, LayoutId>> by_file_;
   absl::flat_hash_map<ClientId, absl::btree_set<LayoutId>> by_client_;
+  absl::btree_set<LayoutId> unused_ids_;
   std::function<void(FileId, LayoutId)> removal_observer_;
 };
 

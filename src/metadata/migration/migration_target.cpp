@@ -13,6 +13,15 @@ namespace {
 // Each shrinking truncate visits all migrations.
 constexpr size_t kMaxMigrationCount = 1024;
 
+bool has_same_settings(const Placement& source, const Placement& target) {
+  const auto get_settings = [](const Placement& placement) {
+    const bool is_automatic = placement.compression == pb::COMPRESSION_UNSPECIFIED;
+    return std::tuple(placement.stripe_unit, placement.stripes.size(), placement.scheme,
+                      is_automatic ? pb::COMPRESSION_AUTO : placement.compression);
+  };
+  return get_settings(source) == get_settings(target);
+}
+
 }  // namespace
 
 Result<const File*> get_migration_source(const State& state, const Caller& caller, FileId file_id) {
@@ -54,6 +63,13 @@ Result<FileId> add_migration_target(stored::Record& record, Term& term, const Da
       request.striping(), term.options.mirror_count, term.options.stripe_unit);
   stored::CreateInode& creation = *record.add_mutations()->mutable_create_inode();
   RETURN_IF_ERROR(place_file(term, servers, striping, *creation.mutable_file()));
+  const pb::Placement& message = creation.file().placement();
+  const SharedRing* shared = find_value(term.state.rings, message.ring().ring_id());
+  ASSIGN_OR_RETURN(const Placement placement,
+                   decode_placement(message, shared != nullptr ? shared->ring : nullptr));
+  if (has_same_settings(source->placement, placement)) {
+    return make_error(ErrorCode::kExists, "file {} has these settings", source->id);
+  }
   RETURN_IF_ERROR(servers.check_scheme(get_scheme(striping)));
   const uint64_t stored_bytes = source->allocation.get_stored_bytes(source->size);
   const uint64_t free_bytes =

@@ -42,10 +42,18 @@ Status check_node_type(const pb::Credentials& credentials, const pb::MakeNode::R
   }
 }
 
-pb::StripingOptions inherit_striping(const Inode& directory, const pb::StripingOptions& requested) {
-  pb::StripingOptions striping = directory.attributes.striping();
-  if (requested.size_hint() != 0) striping.clear_stripe_count();
-  return merge_striping(std::move(striping), requested);
+// A size_hint only lowers the stripe count of the directory.
+pb::StripingOptions inherit_striping(const Term& term, const Inode& directory,
+                                     const pb::StripingOptions& requested) {
+  pb::StripingOptions striping = merge_striping(directory.attributes.striping(), requested);
+  if (requested.size_hint() != 0 && requested.stripe_count() == 0) {
+    const uint64_t unit =
+        apply_default_striping(striping, term.options.mirror_count, term.options.stripe_unit)
+            .stripe_unit();
+    striping.set_stripe_count(
+        std::min<uint64_t>(striping.stripe_count(), (requested.size_hint() - 1) / unit + 1));
+  }
+  return striping;
 }
 
 uint64_t estimate_freed_bytes(Term& term, ServerId server_id) {
@@ -182,7 +190,7 @@ Result<FileId> add_new_inode(stored::Record& record, Term& term, const DataServe
   attributes.set_file_id(term.allocate_id(record));
   attributes.set_access_time_ns(term.runtime.get_wall_time_ns());
   attributes.set_modify_time_ns(attributes.access_time_ns());
-  const pb::StripingOptions striping = inherit_striping(*path.directory, request.striping());
+  const pb::StripingOptions striping = inherit_striping(term, *path.directory, request.striping());
   if (S_ISREG(mode)) {
     RETURN_IF_ERROR(place_file(term, servers, striping, *creation.mutable_file()));
   }

@@ -174,7 +174,8 @@ stored::Attributes make_initial_attributes(const pb::Credentials& credentials,
                               : credentials.group_ids(0));
   if (S_ISDIR(mode)) {
     if (inherits_group) mode |= S_ISGID;
-  } else if (!is_superuser(credentials) && !is_group_member(credentials, attributes.group_id())) {
+  } else if ((mode & S_IXGRP) != 0 && !is_superuser(credentials) &&
+             !is_group_member(credentials, attributes.group_id())) {
     mode &= ~S_ISGID;
   }
   if (S_ISLNK(mode)) {

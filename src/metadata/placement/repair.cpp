@@ -227,7 +227,17 @@ void Repair::handle_drain_change() {
 bool Repair::admit_moves(const File& file) {
   if (file.writer_ids.empty()) return true;
   const LocalTime now = term_.runtime.get_time();
-  return now >= move_deadlines_.try_emplace(file.id, now + term_.options.move_delay).first->second;
+  const auto [entry, is_new] = move_deadlines_.try_emplace(file.id, now + term_.options.move_delay);
+  if (!is_new) return now >= entry->second;
+  // Earlier terms have waited for a writer from before a drain.
+  for (const stored::Server& server : term_.state.servers) {
+    if (server.is_draining() && *file.writer_ids.begin() < server.drain_start_next_id() &&
+        file.placement.stripes.has_server(server.server_id())) {
+      const Duration drain_age(term_.runtime.get_wall_time_ns() - server.drain_start_ns());
+      entry->second = std::min(entry->second, now + term_.options.move_delay - drain_age);
+    }
+  }
+  return now >= entry->second;
 }
 
 void Repair::start_moves(const File& file, std::map<uint32_t, PlacementHints::Move> moves) {

@@ -385,7 +385,7 @@ File FileMatcher::make_unknown_file(Striping striping,
   const pb::InventoryEntry& first = replicas.front().entry;
   const size_t server_count = term_.state.servers.size();
   const RedundancyScheme scheme =
-      find_erasure_coding(replicas, server_count)
+      find_erasure_coding(replicas, term_.options.allows_erasure_coding ? server_count : 0)
           .value_or(RedundancyScheme::create_mirrored(
               std::max(term_.options.mirror_count, count_reported_mirrors(term_.state, replicas))));
   ReplicasByServer reported;

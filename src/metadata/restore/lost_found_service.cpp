@@ -46,6 +46,9 @@ Result<pb::RecoverLostFile::Reply> LostFoundService::recover_file(
                       request.file_id());
   }
   RETURN_IF_ERROR(check_new_entry(superuser, path, /*is_directory=*/false));
+  RETURN_IF_ERROR(check_link_quotas(term_.state, quota_grants_,
+                                    term_.state.inodes.at(request.file_id()),
+                                    path.directory->get_id()));
   RETURN_IF_ERROR(directory_leases_.check_changes({}, {path.directory}));
   stored::Record record;
   add_entry(record, path, request.file_id());

@@ -3,14 +3,15 @@
 #pragma once
 
 #include "metadata/namespace/directory_leases.h"
+#include "metadata/quota/quota_checks.h"
 #include "protocol/restore.pb.h"
 
 namespace leasefs::metadata {
 
 class LostFoundService {
  public:
-  LostFoundService(Term& term, DirectoryLeases& directory_leases)
-      : term_(term), directory_leases_(directory_leases) {}
+  LostFoundService(Term& term, DirectoryLeases& directory_leases, QuotaGrants& quota_grants)
+      : term_(term), directory_leases_(directory_leases), quota_grants_(quota_grants) {}
 
   Result<pb::ListLostFiles::Reply> list_files(const Caller& caller,
                                               const pb::ListLostFiles::Request& request);
@@ -22,6 +23,7 @@ class LostFoundService {
  private:
   Term& term_;
   DirectoryLeases& directory_leases_;
+  QuotaGrants& quota_grants_;
 };
 
 }  // namespace leasefs::metadata

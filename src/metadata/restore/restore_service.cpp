@@ -8,6 +8,7 @@
 #include "metadata/health.h"
 #include "metadata/restore/restore_finisher.h"
 #include "metadata/servers/registration.h"
+#include "protocol/data.pb.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -16,6 +17,8 @@ namespace {
 constexpr Duration kServerWaitTimeout = 5s;
 constexpr Duration kServerPollInterval = 200ms;
 constexpr Duration kDescribeDisksTimeout = 10s;
+constexpr Duration kPingInterval = 1s;
+constexpr Duration kPingTimeout = 10s;
 constexpr Duration kProgressInterval = 1s;
 // Lets the last reply to FINISHRESTORE leave before the end of the term closes its channel.
 constexpr Duration kResignDelay = 200ms;
@@ -27,6 +30,16 @@ constexpr uint64_t kMaxAttemptCount = 1 << 16;
 Task<Result<rpc::Response<pb::GetServers>>> get_empty_server_map(
     rpc::Call<pb::GetServers> /*call*/) {
   co_return pb::GetServers::Reply();
+}
+
+// Closing the channel of a server that hangs makes it absent, and ends the calls for its inventory.
+// Any reply will do, also the refusal of the method.
+Task<> close_when_silent(Runtime& runtime, rpc::ChannelPointer channel) {
+  while (channel->is_open()) {
+    co_await sleep_for(runtime, kPingInterval);
+    const auto response = co_await channel->call<pb::Ping>({}, kPingTimeout);
+    if (has_error(response, ErrorCode::kTimeout)) channel->close();
+  }
 }
 
 }  // namespace
@@ -119,6 +132,7 @@ RestoreService::Outcome<pb::Register> RestoreService::register_server(
   registrations_[request.name()] = status ? Registration{call.channel, request.restore()}
                                           : Registration{.refusal = status.error().message};
   CO_RETURN_IF_ERROR(status);
+  scope_.spawn(close_when_silent(term_.runtime, call.channel));
   co_await term_.wait_until_durable();
   pb::Register::Reply reply;
   reply.set_is_restoring(true);
@@ -174,10 +188,13 @@ Task<Result<RestoreService::Channels>> RestoreService::check_servers(
     responses.emplace(server.name(), channel->call<pb::DescribeDisks>({}, kDescribeDisksTimeout));
   }
   std::map<std::string, std::string> problems;
+  attempt_->silent_names.clear();
   for (auto& [name, future] : responses) {
     const auto response = co_await future;
     if (!response) {
-      co_return make_error(ErrorCode::kIo, "data server {}: {}", name, response.error().message);
+      problems[name] = response.error().message;
+      attempt_->silent_names.insert(name);
+      continue;
     }
     for (const auto& member : response->reply.servers().members()) names.insert(member.name());
     for (const pb::DiskStatus& disk : response->reply.disks()) {
@@ -185,6 +202,9 @@ Task<Result<RestoreService::Channels>> RestoreService::check_servers(
       problems[name] = fmt::format("{} is not in use: {}", disk.path(), disk.problem());
     }
   }
+  std::erase_if(channels, [&](const auto& entry) {
+    return attempt_->silent_names.contains(term_.state.get_server(entry.first).name());
+  });
   for (const std::string& name : names) {
     if (!responses.contains(name)) problems[name] = describe_absence(name);
   }
@@ -227,7 +247,9 @@ Task<Status> RestoreService::compare_and_finish(const pb::FinishRestore::Request
   if (request.is_dry_run()) co_return Status();
   // Its disks would be refused afterwards.
   for (const stored::Server& server : term_.state.servers) {
-    if (channels.contains(server.server_id()) || !describe_absence(server.name()).empty()) continue;
+    if (channels.contains(server.server_id()) || attempt_->silent_names.contains(server.name()) ||
+        !describe_absence(server.name()).empty())
+      continue;
     co_return make_error(ErrorCode::kNotReady,
                          "data server {} has connected during the comparison; repeat the command",
                          server.name());

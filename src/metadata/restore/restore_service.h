@@ -3,6 +3,8 @@
 // once the restore is finished.
 #pragma once
 
+#include <set>
+
 #include "metadata/term.h"
 #include "protocol/admin.pb.h"
 #include "protocol/layout.pb.h"
@@ -37,6 +39,7 @@ class RestoreService {
     uint64_t id = 0;
     pb::FinishRestore::Reply progress;
     std::optional<Status> result;
+    std::set<std::string> silent_names;  // Connected servers that have not described their disks.
   };
 
   Outcome<pb::Register> register_server(rpc::Call<pb::Register> call);

@@ -75,6 +75,8 @@ TEST_F(NamespaceTest, SetGroupIdDirectoryPassesItsGroupOn) {
   EXPECT_EQ(directory.mode(), S_IFDIR | S_ISGID | 0755);
   get_value(other_.make_node("/shared/program", S_IFREG | S_ISGID | 0755));
   EXPECT_EQ(get_permissions("/shared/program"), 0755);
+  get_value(other_.make_node("/shared/locked", S_IFREG | S_ISGID | 0644));
+  EXPECT_EQ(get_permissions("/shared/locked"), S_ISGID | 0644);
 }
 
 TEST_F(NamespaceTest, OwnerChangesAndWritesClearSetIdBits) {

@@ -447,6 +447,21 @@ TEST_F(RepairTest, DrainMovesAWrittenFileAfterItsCloseOrMoveDelay) {
   EXPECT_EQ(get_server_status(victim_).state(), "drained");
 }
 
+TEST_F(RepairTest, FailoverDoesNotRestartTheMoveDelayOfADrain) {
+  const int64_t wall_time_ns = get_active_node().node.get_wall_time_ns();
+  for (MetadataNode& server : metadata_nodes_) {
+    server.node.step_wall_clock(Duration(wall_time_ns - server.node.get_wall_time_ns()));
+  }
+  client_.open_file("/open");
+  set_draining(victim_);
+  simulator_.run_for(options_.move_delay / 2);
+  fail_over();
+  simulator_.run_for(5s);
+  EXPECT_EQ(count_in_sync("/open", victim_), 2);
+  simulator_.run_for(options_.move_delay / 2);
+  EXPECT_EQ(get_server_status(victim_).state(), "drained");
+}
+
 TEST_F(RepairTest, RebalanceMovesAWrittenFileAfterMoveDelay) {
   for (int index = 0; index < 4; ++index) {
     write_file(fmt::format("/{}", index), 60 * kMiB);
