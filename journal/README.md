@@ -621,6 +621,15 @@ Fixed; an entry names any part that remains:
 - [A restore returned older bytes in place of a commit without an error](bugs/restore-undoes-last-commit.md)
 - [A second restore undid a `chmod` of a file with stale batches](bugs/second-restore-undoes-chmod.md)
 - [Lost+found showed the mask of an ACL as the rights of the group](bugs/lost-found-shows-acl-mask.md)
+- [A hung data server could not be abandoned in a restore](bugs/hung-server-blocks-restore.md)
+- [The archive lagged after a failover](bugs/archive-lags-after-failover.md)
+- [`lost-found recover` exceeded a directory quota](bugs/recover-exceeds-quota.md)
+- [Repeated failovers kept a drain from moving an open file](bugs/failovers-starve-drain.md)
+- [`migrate` and `O_NOATIME` reset the age that `purge` uses](bugs/migration-resets-access-time.md)
+- [`migrate` stopped at an unreadable directory, and repeated a conversion to `default`](bugs/migration-of-trees.md)
+- [`put` ignored the stripe count of its directory](bugs/put-ignores-stripe-count.md)
+- [Erasure coding could be enabled by accident](bugs/erasure-coding-switch.md)
+- [A new file lost a set-group-ID bit that Linux keeps](bugs/set-group-id-of-new-file.md)
 
 ## Superseded decisions
 

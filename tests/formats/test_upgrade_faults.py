@@ -121,7 +121,7 @@ def test_commit_of_a_forgotten_layout_stays_readable(start_cluster: StartCluster
     files = mounted.take_expected_files()
     wait_until_fsck_passes(cluster)
     if is_upgraded_twice:
-        cluster.kill_nodes(*cluster.list_nodes("mds"), *cluster.list_nodes("ds"))
+        cluster.run_command("cluster", "down", "--dir", cluster.directory)
         cluster.binary = get_release_binary("3661baf9")
         cluster.start_all_nodes()
         assert cluster.run_command("get", "/shared", os.devnull, check=False).returncode != 0
