@@ -25,13 +25,20 @@ struct ReadBudget::ChannelShare {
 // Exists while the job has a READ.
 struct ReadBudget::JobShare {
   JobShare(ReadBudget& owner, uint64_t id)
-      : budget(owner), job_id(id), bytes(owner.runtime_, kJobBytes) {}
+      : budget(owner), job_id(id), turn(owner.runtime_, 1), released(owner.runtime_) {}
   ~JobShare() { budget.job_shares_.erase(job_id); }
 
   ReadBudget& budget;
   uint64_t job_id;
-  Semaphore bytes;
+  uint64_t used_bytes = 0;
+  Semaphore turn;  // Held by the oldest READ that waits for the share.
+  Condition released;
 };
+
+void ReadBudget::JobRelease::operator()(JobShare* share) const {
+  share->used_bytes -= byte_count;
+  share->released.notify_all();
+}
 
 // A network thread may release a payload after the budget is destroyed.
 struct ReadBudget::ReleaseTarget : std::enable_shared_from_this<ReleaseTarget> {
@@ -79,10 +86,24 @@ Task<Result<ReadBudget::Permit>> ReadBudget::acquire_permit(rpc::ChannelPointer 
     job_shares_[job_id] = permit.job_share;
   }
   permit.channel_permit = co_await permit.share->bytes.acquire(byte_count);
-  if (channel->is_open()) permit.job_permit = co_await permit.job_share->bytes.acquire(byte_count);
+  if (channel->is_open()) {
+    JobShare& job = *permit.job_share;
+    const Semaphore::Permit turn = co_await job.turn.acquire();
+    while (channel->is_open() && !has_job_room(job, byte_count)) {
+      co_await job.released.wait(kReadStallCheckInterval);
+    }
+    job.used_bytes += byte_count;
+    permit.job_permit = {&job, JobRelease{byte_count}};
+  }
   if (channel->is_open()) permit.total_permit = co_await total_.acquire(byte_count);
   if (!channel->is_open()) co_return make_error(ErrorCode::kDisconnected, "connection closed");
   co_return permit;
+}
+
+bool ReadBudget::has_job_room(const JobShare& share, uint64_t byte_count) const {
+  const uint64_t free_bytes =
+      kTotalBytes - std::min(kTotalBytes, total_.get_used_count() + byte_count);
+  return share.used_bytes == 0 || share.used_bytes + byte_count <= kJobToFreeRatio * free_bytes;
 }
 
 void ReadBudget::attach_permit(Permit permit, BufferList& payload) {
@@ -103,8 +124,7 @@ Task<> ReadBudget::close_stalled_channels() {
     for (const auto& [reply_id, reply] : unsent_replies_) {
       const Duration age = runtime_.get_time() - reply.start_time;
       if (age < kSendTimeout) break;
-      if (total_.get_waiter_count() + reply.permit.job_share->bytes.get_waiter_count() == 0)
-        continue;
+      if (total_.get_waiter_count() + reply.permit.job_share->turn.get_used_count() == 0) continue;
       rpc::Channel& channel = *reply.permit.share->channel;
       if (!channel.is_open()) continue;
       spdlog::warn("closing the connection with {}: a READ reply is unsent after {:.0f} s",

@@ -19,14 +19,24 @@ class ReadBudget {
   static constexpr uint64_t kChannelBytes = 32 * kMiB;
   // So that the READs of another job do not wait behind all those of a restart.
   static constexpr uint64_t kJobBytes = 256 * kMiB;
-  // While READs wait for kTotalBytes or kJobBytes, a channel with an older unsent reply is closed.
+  // Beyond its first READ, a job holds at most this multiple of the bytes that remain free. So
+  // several suspended jobs also leave some.
+  static constexpr uint64_t kJobToFreeRatio = kJobBytes / (kTotalBytes - kJobBytes);
+  // While READs wait for the total or the job's share, a channel with an older unsent reply is
+  // closed.
   static constexpr Duration kSendTimeout = 10s;
+
+  // Deleter that returns `byte_count` to the share of a job.
+  struct JobRelease {
+    void operator()(JobShare* share) const;
+    uint64_t byte_count;
+  };
 
   struct Permit {
     std::shared_ptr<ChannelShare> share;
     std::shared_ptr<JobShare> job_share;
     Semaphore::Permit channel_permit;
-    Semaphore::Permit job_permit;
+    std::unique_ptr<JobShare, JobRelease> job_permit;
     Semaphore::Permit total_permit;
   };
 
@@ -47,6 +57,7 @@ class ReadBudget {
     LocalTime start_time;
   };
 
+  [[nodiscard]] bool has_job_room(const JobShare& share, uint64_t byte_count) const;
   Task<> close_stalled_channels();
 
   Runtime& runtime_;

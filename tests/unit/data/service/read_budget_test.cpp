@@ -50,6 +50,13 @@ TEST_F(ReadBudgetTest, JobDoesNotWaitBehindTheReadsOfAnother) {
   EXPECT_EQ(unsent_replies_.size(), kJobReadCount + 1);
 }
 
+TEST_F(ReadBudgetTest, SuspendedJobsLeaveRoomForAnother) {
+  for (size_t index = 0; index < 32; ++index) start_read(open_channel(), /*job_id=*/index % 2);
+  const size_t reply_count = unsent_replies_.size();
+  start_read(open_channel(), /*job_id=*/2);
+  EXPECT_EQ(unsent_replies_.size(), reply_count + 1);
+}
+
 class ReadBudgetStallTest : public ReadBudgetTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(HasOneJob, ReadBudgetStallTest, testing::Bool());
 
