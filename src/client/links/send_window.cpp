@@ -42,9 +42,20 @@ void SendWindow::remove_straggler(uint64_t byte_count) {
   straggler_bytes_ -= compute_weight(byte_count);
 }
 
-uint64_t SendWindow::get_backlog_bytes() const {
-  if (straggler_bytes_ == 0) return backlog_bytes_;
-  return backlog_bytes_ - std::min(straggler_bytes_, kMaxStragglerWindowCount * get_size());
+uint64_t SendWindow::get_backlog_bytes(bool omits_stalled) const {
+  uint64_t omitted_bytes = omits_stalled ? stalled_bytes_ : 0;
+  if (straggler_bytes_ > 0) {
+    omitted_bytes += std::min(straggler_bytes_, kMaxStragglerWindowCount * get_size());
+  }
+  return backlog_bytes_ - std::min(backlog_bytes_, omitted_bytes);
+}
+
+void SendWindow::add_stalled_batch(uint64_t byte_count) {
+  stalled_bytes_ += compute_weight(byte_count);
+}
+
+void SendWindow::remove_stalled_batch(uint64_t byte_count) {
+  stalled_bytes_ -= compute_weight(byte_count);
 }
 
 }  // namespace leasefs::client

@@ -26,12 +26,16 @@ class SendWindow {
   void add_straggler(uint64_t byte_count);
   void remove_straggler(uint64_t byte_count);
   // Omits stragglers up to a limit, so that a slow or dead server does not stop the other links.
-  [[nodiscard]] uint64_t get_backlog_bytes() const;
+  [[nodiscard]] uint64_t get_backlog_bytes(bool omits_stalled = false) const;
+  // A batch of the backlog is *stalled* once it waits for an unavailable server.
+  void add_stalled_batch(uint64_t byte_count);
+  void remove_stalled_batch(uint64_t byte_count);
 
  private:
   Runtime& runtime_;
   uint64_t backlog_bytes_ = 0;
   uint64_t straggler_bytes_ = 0;
+  uint64_t stalled_bytes_ = 0;
   DecayingSum acknowledged_bytes_;
 };
 

@@ -54,7 +54,8 @@ Task<std::shared_ptr<StagingBuffer>> Stager::authorize_buffer(WriteStream& strea
     const std::shared_ptr<StagingBuffer> buffer = source->buffer;
     if (length > leasefs_get_max_record_length(buffer->get_ring_size())) co_return nullptr;
     // A revocation drains without room, so only a new authorization can bound the memory.
-    if ((!rule_ || !buffer->will_have_room(length)) && !write_buffer_.has_room()) {
+    if ((!rule_ || !buffer->will_have_room(length)) &&
+        !write_buffer_.has_room(layout_.get_file_id())) {
       const LocalTime start_time = layout_.get_runtime().get_time();
       co_await write_buffer_.wait_for_room(kRoomWaitTimeout);
       layout_.get_lease()->get_write_waits().record_wait_since(pb::WAIT_BUFFER, start_time);
@@ -162,7 +163,8 @@ int64_t Stager::count_credit_shares() const {
 }
 
 void Stager::drain_if_possible() {
-  if (rule_ && write_buffer_.has_room()) drain_buffers(/*ends_authorization=*/false);
+  if (rule_ && write_buffer_.has_room(layout_.get_file_id()))
+    drain_buffers(/*ends_authorization=*/false);
 }
 
 void Stager::drain_buffers(bool ends_authorization) {

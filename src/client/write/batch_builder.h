@@ -45,6 +45,7 @@ class BatchBuilder {
                   ClusterTime merge_floor, PayloadCopies& copies, const Buffer* owner = nullptr);
   void mark_sealed() { reservation_.mark_sealed(); }
   void mark_straggling() { reservation_.mark_straggling(); }
+  void mark_stalled(FileId file_id) { reservation_.mark_stalled(file_id); }
 
   // Returns the descriptor, after computing the checksums that no copy has covered.
   Task<pb::Batch> encode_descriptor(Runtime& runtime, BatchId id);

@@ -22,6 +22,7 @@ struct BatchSender::Delivery {
 struct BatchSender::BatchReplication {
   PendingBatch& batch;
   uint32_t stripe = 0;
+  Semaphore::Permit permit;             // Until the batch is stalled.
   std::vector<EncodedBatch> fragments;  // By shard index; the whole batch for mirrors.
   std::list<Delivery> deliveries;
 };
@@ -29,6 +30,8 @@ struct BatchSender::BatchReplication {
 namespace {
 
 constexpr int kTicketRenewalsPerLease = 8;
+// A batch that fails after this time is stalled, even if its server counts as up.
+constexpr Duration kBatchStallDelay = 2s;
 // With this many batches of a layout, or bytes of a pool, a commit waits for throughput and not for
 // the latency of one WRITE.
 constexpr size_t kMinBulkBatchCount = 4;
@@ -111,7 +114,7 @@ Task<> BatchSender::replicate_batch(std::shared_ptr<Transaction> transaction, ui
   const absl::Cleanup on_exit = [&] { batches_.erase(position); };
   while (batch->running_copy_count > 0) co_await batch->changed.wait();
   const uint64_t group = select_send_group(layout_.get_file_id(), stripe, *batch);
-  const auto permit = co_await layout_.get_pool().get_replication_permits().acquire(1, group);
+  auto permit = co_await layout_.get_pool().get_replication_permits().acquire(1, group);
   if (!layout_.get_status()) co_return;
 
   EncodedBatch encoded;
@@ -131,7 +134,7 @@ Task<> BatchSender::replicate_batch(std::shared_ptr<Transaction> transaction, ui
                                        layout_.get_placement()->compression);
   }
   const size_t stored_size = get_total_size(encoded.payload);
-  BatchReplication replication{.batch = *batch, .stripe = stripe};
+  BatchReplication replication{.batch = *batch, .stripe = stripe, .permit = std::move(permit)};
   replication.fragments = co_await create_fragments(layout_.get_runtime(), std::move(encoded),
                                                     layout_.get_placement()->scheme);
   const LocalTime start_time = layout_.get_runtime().get_time();
@@ -197,6 +200,7 @@ Task<> BatchSender::deliver_batch(BatchReplication& replication, Delivery& deliv
   Backoff& backoff = delivery.backoff;
   const DataServerLink& link = layout_.get_pool().get_link(delivery.server_id);
   bool has_lacked_space = false;
+  const LocalTime stall_time = layout_.get_runtime().get_time() + kBatchStallDelay;
   while (true) {
     const uint64_t write_count = link.get_acknowledged_write_count();
     auto reply = co_await transmit_batch(replication, delivery);
@@ -206,6 +210,11 @@ Task<> BatchSender::deliver_batch(BatchReplication& replication, Delivery& deliv
       delivery.incarnation = *reply;
       replication.batch.changed.notify_all();
       co_return;
+    }
+    if (!link.is_up() || (layout_.get_runtime().get_time() >= stall_time &&
+                          link.get_acknowledged_write_count() == write_count)) {
+      replication.batch.builder.mark_stalled(layout_.get_file_id());
+      replication.permit = {};
     }
     has_lacked_space |= reply.error().code == ErrorCode::kNoSpace;
     // The time that a batch waits behind others does not count towards the operation timeout.

@@ -38,6 +38,12 @@ WriteBuffer::Reservation::~Reservation() {
   mark_sealed();
   buffer_.used_bytes_ -= byte_count_;
   if (is_straggling_) buffer_.window_.remove_straggler(byte_count_);
+  if (stalled_file_id_ != 0) {
+    buffer_.stalled_bytes_ -= byte_count_;
+    buffer_.window_.remove_stalled_batch(byte_count_);
+    auto& counts = buffer_.stalled_batch_counts_;
+    if (--counts[stalled_file_id_] == 0) counts.erase(stalled_file_id_);
+  }
   buffer_.window_.remove_backlog(byte_count_);
   if (buffer_.has_room()) buffer_.room_available_.notify_all();
 }
@@ -64,10 +70,22 @@ void WriteBuffer::Reservation::mark_straggling() {
   if (buffer_.has_room()) buffer_.room_available_.notify_all();
 }
 
-bool WriteBuffer::has_room() const {
-  if (used_bytes_ > 0 && used_bytes_ >= capacity_) return false;
+void WriteBuffer::Reservation::mark_stalled(FileId file_id) {
+  if (std::exchange(stalled_file_id_, file_id) != 0) return;
+  buffer_.stalled_bytes_ += byte_count_;
+  buffer_.window_.add_stalled_batch(byte_count_);
+  ++buffer_.stalled_batch_counts_[file_id];
+  if (buffer_.has_room()) buffer_.room_available_.notify_all();
+}
+
+bool WriteBuffer::has_room(FileId file_id) const {
+  const bool is_stalled = stalled_bytes_ > 0 && stalled_batch_counts_.contains(file_id);
+  const uint64_t omitted_bytes = is_stalled ? 0 : stalled_bytes_;
+  const uint64_t counted_bytes = used_bytes_ - std::min(omitted_bytes, capacity_);
+  if (counted_bytes > 0 && counted_bytes >= capacity_) return false;
   // Only the release of one of its own batches resumes a Session that waits.
-  return get_sealed_bytes() == 0 || window_.get_backlog_bytes() < window_.get_size();
+  return get_sealed_bytes() == omitted_bytes ||
+         window_.get_backlog_bytes(/*omits_stalled=*/!is_stalled) < window_.get_size();
 }
 
 bool WriteBuffer::has_many_tiny_batches() const {

@@ -1,6 +1,8 @@
 // The memory budget for a Session's unacknowledged writes, and the policy for partial batches.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <list>
 
 #include "client/links/send_window.h"
@@ -28,6 +30,8 @@ class WriteBuffer {
     void mark_sealed();
     // Only after mark_sealed(). See SendWindow::add_straggler().
     void mark_straggling();
+    // Only after mark_sealed(). From then on, the batch delays only the files with stalled batches.
+    void mark_stalled(FileId file_id);
 
    private:
     friend class WriteBuffer;
@@ -38,14 +42,16 @@ class WriteBuffer {
     uint64_t tiny_size_;  // See has_many_tiny_batches().
     uint64_t byte_count_ = 0;
     bool is_straggling_ = false;
+    FileId stalled_file_id_ = 0;
     std::optional<std::list<Reservation*>::iterator> position_;  // Set while partial.
   };
 
   WriteBuffer(Runtime& runtime, uint64_t capacity, SendWindow& window)
       : runtime_(runtime), capacity_(capacity), window_(window), room_available_(runtime) {}
 
-  // While this is true, one more block of a batch may be allocated.
-  [[nodiscard]] bool has_room() const;
+  // While this is true, one more block of a batch may be allocated. For a file without stalled
+  // batches, those of other files count only as far as they exceed the capacity.
+  [[nodiscard]] bool has_room(FileId file_id = 0) const;
   internal::WaitAwaiter wait_for_room(Duration timeout) { return room_available_.wait(timeout); }
   void seal_excess_batches();
   // Seals the partial batches of at least `min_age`, oldest first, up to half of the send window.
@@ -82,6 +88,8 @@ class WriteBuffer {
   SendWindow& window_;
   uint64_t used_bytes_ = 0;
   uint64_t partial_bytes_ = 0;
+  uint64_t stalled_bytes_ = 0;
+  absl::flat_hash_map<FileId, size_t> stalled_batch_counts_;
   uint64_t total_tiny_size_ = 0;  // Of the partial batches.
   uint64_t ring_bytes_ = 0;
   size_t ring_count_ = 0;

@@ -339,8 +339,9 @@ Task<> Writer::buffer_pieces(WriteCall& call) {
 
 // A recall cannot split an append, and must not wait for the files that fill the buffer.
 bool Writer::may_buffer(const WriteCall& call) const {
-  return buffer_.has_room() || (call.appended_piece != nullptr && urgent_commit_count_ > 0 &&
-                                open_->unacknowledged_count < kMaxExcessBatchCount);
+  return buffer_.has_room(layout_.get_file_id()) ||
+         (call.appended_piece != nullptr && urgent_commit_count_ > 0 &&
+          open_->unacknowledged_count < kMaxExcessBatchCount);
 }
 
 void Writer::reserve_fragments(WriteCall& call) {

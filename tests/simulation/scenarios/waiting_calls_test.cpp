@@ -16,6 +16,7 @@ class WaitingCallsScenario : public Scenario {
     pb::Open::Request request = make_open_request(path, true);
     request.mutable_striping()->set_mirror_count(mirror_count);
     request.mutable_striping()->set_stripe_count(1);
+    request.mutable_striping()->set_stripe_unit(kMiB);
     FilePointer file = run_task(session_->open(request)).value();
     const std::array pieces{client::WritePiece{0, content}};
     EXPECT_THAT(run_task(file->write(pieces)), is_ok());
@@ -53,6 +54,23 @@ TEST_F(WaitingCallsScenario, ReadsOfAnAbsentServerLeaveTheReadWindowToOtherFiles
   EXPECT_THAT(run_task(read_content(available_file, content), 5s), is_ok());
   for (const auto& machine : cluster.get_data_machines()) machine->start_process();
   for (Future<Status>& read : reads) EXPECT_THAT(run_task(std::move(read)), is_ok());
+}
+
+TEST_F(WaitingCallsScenario, WritesToAnAbsentServerLeaveTheWriteBufferToOtherFiles) {
+  const std::string content(16 * kMiB, 'x');
+  const std::array pieces{client::WritePiece{0, content}};
+  const FilePointer waiting_file = write_file("/waiting", 2, content.substr(0, kMiB));
+  const std::string log_name = fmt::format("{}-0.log", waiting_file->get_attributes().file_id());
+  for (const auto& machine : cluster.get_data_machines()) {
+    if (machine->get_disk().has_file(log_name)) machine->crash_process();
+  }
+  Future<Status> waiting_write = start_task(waiting_file->write(pieces), 10s);
+  EXPECT_FALSE(waiting_write.is_ready());
+  write_file("/available", 2, content);
+  for (const auto& machine : cluster.get_data_machines()) machine->start_process();
+  EXPECT_THAT(run_task(std::move(waiting_write)), is_ok());
+  EXPECT_THAT(run_task(waiting_file->sync()), is_ok());
+  EXPECT_THAT(run_task(read_content(waiting_file, content)), is_ok());
 }
 
 TEST_F(WaitingCallsScenario, WaitingCommitLetsTheServerForgetLaterOutcomes) {
