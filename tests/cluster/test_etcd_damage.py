@@ -1,12 +1,13 @@
 """The damage of one etcd member's database reaches no other member, and costs no intact copy."""
 
+import json
 import shutil
 
 import pytest
 
 from cluster.restores import take_backup
 from cluster.test_etcd_members import (MARKER, damage_database, damage_journal_head,
-                                       get_member_header, wait_until_started)
+                                       get_member_header, read_journal_head, wait_until_started)
 from cluster.workloads import ExpectedFiles
 from support.cluster import Cluster
 from support.processes import wait_until
@@ -39,9 +40,21 @@ def restart_member(cluster: Cluster, node: str, is_emptied: bool = False) -> Non
     cluster.wait_until_etcd_is_healthy()
 
 
-def move_leader(cluster: Cluster, node: str) -> None:
-    member_id = get_member_header(cluster, node)["member_id"]
-    cluster.run_etcdctl("move-leader", f"{member_id:x}", check=True)
+def move_leader(cluster: Cluster, node: str) -> int:
+    """Returns the Raft term in which `node` leads. An election on a busy machine can intervene."""
+    endpoint = cluster.list_etcd_endpoints()[cluster.list_nodes("etcd").index(node)]
+
+    def request_leadership() -> int:
+        result = cluster.run_etcdctl("endpoint", "status", "-w", "json", endpoints=[endpoint])
+        if result.returncode != 0:
+            return 0
+        status = json.loads(result.stdout)[0]["Status"]
+        if status.get("leader") == status["header"]["member_id"]:
+            return status["raftTerm"]
+        cluster.run_etcdctl("move-leader", f"{status['header']['member_id']:x}")
+        return 0
+
+    return wait_until(request_leadership, f"{node} leads")
 
 
 def test_learner_copies_no_damaged_leader(files: ExpectedFiles) -> None:
@@ -59,10 +72,20 @@ def test_learner_copies_no_damaged_leader(files: ExpectedFiles) -> None:
 
 def test_leader_that_applies_no_entries_is_no_source(files: ExpectedFiles) -> None:
     cluster = files.cluster
-    move_leader(cluster, "etcd0")
-    damage_journal_head(cluster, "etcd0")
+    cluster.kill_nodes("mds0")  # Each append would replace the damaged value.
+
+    def damage_latest_head() -> bool:
+        damage_journal_head(cluster, "etcd0")
+        return read_journal_head(cluster, "etcd0") == 1
+
+    database_path = cluster.get_disk_path("etcd0") / "member/snap/db"
+    wait_until(lambda: MARKER.encode() in database_path.read_bytes(), "the database has entries")
+    wait_until(damage_latest_head, "the latest value has reached the database")
+    term = move_leader(cluster, "etcd0")
     restart_member(cluster, "etcd1", is_emptied=True)
-    assert "etcd's leadership moves" in cluster.read_log("etcd1")
+    wait_until(lambda: get_member_header(cluster, "etcd1").get("raft_term", 0) > term,
+               "the damaged member has lost its leadership", timeout=30)
+    assert read_journal_head(cluster, "etcd1") == read_journal_head(cluster, "etcd2") > 1
 
 
 def test_only_intact_member_keeps_its_data_and_repairs_the_others(files: ExpectedFiles) -> None:
