@@ -8,7 +8,8 @@ Heartbeats and PINGs passed. The client replaced its silent write channel every 
 
 ## Fix
 
-A write channel that is stuck again before any WRITE has been acknowledged makes the server unreachable for that client, which reports it like any other.
+If write channels keep getting stuck for 10 s without an acknowledged WRITE, the server is unreachable for that client, which reports it like any other.
+The first version reported the second stuck channel. `OnlyWritesToMovedStripesAreRepeated` showed that this blames healthy servers behind a queue of 3 s.
 
 A server that answers with checksum errors, as behind a defective network card, is reported too, once the batch has been retried for 2 s.
 

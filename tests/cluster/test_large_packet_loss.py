@@ -13,7 +13,7 @@ def test_file_leaves_a_server_that_answers_pings_but_receives_no_payload(start_c
         writer = cluster.start_process([cluster.binary, "put", "--config", config_path,
                                         work_directory / "source", "/file"], "writer")
         assert writer.wait() == 0
-    assert "no WRITE on two connections" in cluster.get_client_log_path("writer").read_text()
+    assert "no WRITE on several connections" in cluster.get_client_log_path("writer").read_text()
     cluster.run_command("get", "/file", work_directory / "copy")
     assert (work_directory / "copy").read_bytes() == content
 

@@ -24,6 +24,8 @@ constexpr Duration kReadChannelPingTimeout = 3s;
 // usually finds a reboot sooner.
 constexpr Duration kWriteKeepaliveInterval = 10s;
 constexpr Duration kUnreachableAfter = 2s;
+// A long queue in the network can also keep a few connections in a row silent.
+constexpr Duration kStuckTimeout = 10s;
 // Failures that are further apart than this are unrelated.
 constexpr Duration kFailureMemory = 5s;
 
@@ -236,8 +238,10 @@ void DataServerLink::record_failure() {
 }
 
 void DataServerLink::replace_stuck_write_channel() {
-  if (std::exchange(stuck_write_count_, acknowledged_write_count_) == acknowledged_write_count_) {
-    return mark_unreachable("PING, but no WRITE on two connections");
+  const LocalTime now = runtime_.get_time();
+  if (first_stuck_time_ <= acknowledgement_time_) first_stuck_time_ = now;
+  if (now - first_stuck_time_ >= kStuckTimeout) {
+    return mark_unreachable("PING, but no WRITE on several connections");
   }
   if (write_channel_) write_channel_->close();
 }

@@ -72,8 +72,8 @@ class DataServerLink {
   [[nodiscard]] std::optional<LocalTime> get_silence_start() const;
   // Closes the write channel if it stays silent for the timeout of a call.
   void ping_write_channel();
-  // Fails its calls, whose repetitions open a new one. If no WRITE has been acknowledged since the
-  // last replacement, the path passes only small packets, and the server counts as unreachable.
+  // Fails its calls, whose repetitions open a new one. If replacements go on without an
+  // acknowledged WRITE, the path passes only small packets, and the server counts as unreachable.
   void replace_stuck_write_channel();
   // Returns true if the server answers on the read channel within kPingTimeout.
   Task<bool> ping_server();
@@ -114,9 +114,9 @@ class DataServerLink {
   rpc::ChannelPointer write_channel_;
   rpc::ChannelPointer read_channel_;
   uint64_t acknowledged_write_count_ = 0;
-  std::optional<uint64_t> stuck_write_count_;    // Its value at the last replacement.
-  Duration ticket_lifetime_ = kNoTimeout;        // Of the latest WRITE.
-  std::optional<LocalTime> first_failure_time_;  // Of the current run of transport failures.
+  LocalTime first_stuck_time_ = LocalTime::min();  // Since the last acknowledgement.
+  Duration ticket_lifetime_ = kNoTimeout;          // Of the latest WRITE.
+  std::optional<LocalTime> first_failure_time_;    // Of the current run of transport failures.
   LocalTime last_failure_time_;
   LocalTime acknowledgement_time_ = LocalTime::min();
   LocalTime exemption_time_ = LocalTime::min();  // See is_exempt_from_throttle().

@@ -24,7 +24,7 @@ class DataServerLink;
 // | suspected  | One of those has had no reply for 1 s              | Report a suspicion        |
 // | failed     | Four in a row have had none                        | Close, report a failure   |
 // | stuck      | They have replies, and no frame has come for 3 s   | Replace the write channel |
-// | failed     | Stuck again before any acknowledged WRITE          | Close, report a failure   |
+// | failed     | Stuck again and again, with no WRITE for 10 s      | Close, report a failure   |
 //
 // All clients wait for the slowest server, and their PINGs would slow it further. So a pool looks
 // for a silent link at most four times per second, and all pools together 500 times, unless all
