@@ -111,3 +111,21 @@ def test_evicted_descriptors_spare_the_requeued_job(start_cluster: Callable[...,
         "state": b"requeued", "unchanged": b"oldlate", "log": b"requeued\nlate\n"}
     attributes = cluster.run_json_command("stat", "/state")
     assert not attributes["is_incomplete"] and not attributes["may_be_incomplete"]
+
+
+@pytest.mark.xfail(strict=True, reason="a silent client's write looks like that of another rank")
+def test_blocked_write_of_a_silent_client_spares_an_overwrite_in_place(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(lease="3s", eviction_timeout="600s")
+    mount, other_root = cluster.mount(), cluster.mount().path
+    with (start_interpreter(mount.path / "state") as old_job,
+          start_interpreter(other_root / "state") as next_job):
+        for job in old_job, next_job:
+            execute_successfully(job, "os.pwrite(descriptor, b'---', 0)", "os.fsync(descriptor)")
+        with cut_off_mount(cluster, mount, "pause"):
+            send_line(old_job, "os.pwrite(descriptor, b'old', 0); os.fsync(descriptor)")
+            wait_for_log_line(cluster, "is silent")
+            execute_successfully(next_job, "os.pwrite(descriptor, b'new', 0)",
+                                 "os.fsync(descriptor)")
+        read_result(old_job)
+    assert (other_root / "state").read_bytes() == b"new"
