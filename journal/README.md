@@ -263,6 +263,7 @@ Fixed; an entry names any part that remains:
 - [`status` and `fsck` reported health without evidence](bugs/status-hides-faults.md)
 - [A replaced data server took its name back at a failover](bugs/replaced-server-takes-name.md)
 - [`get` and `put` filled the holes of a file that had been overwritten](bugs/copies-fill-holes.md)
+- [A commit waited forever for a server with too little space](bugs/commit-waits-for-small-target.md)
 - [Writing many files at once deadlocked a data server](bugs/open-logs-deadlock.md)
 - [Slow readers of older checkpoints made writes fail](bugs/readers-hold-index-memory.md)
 - [`chmod -R` on a full cluster stopped all reads](bugs/records-on-full-disk-block-reads.md)

@@ -9,14 +9,15 @@
 namespace leasefs::metadata {
 namespace {
 
-// True if servers that are up could take a further replica of `stripe`, but all of them are full.
+// True if servers that are up could take a further replica of `stripe`, but none has
+// `replica_bytes` free.
 bool are_all_targets_full(const DataServers& servers, RedundancyScheme scheme,
-                          const StripePlacement& stripe) {
+                          const StripePlacement& stripe, uint64_t replica_bytes) {
   bool has_full_target = false;
   for (const RegisteredServer& server : servers.get_servers()) {
     if (!server.is_up() || !servers.can_replace(scheme, stripe, /*source_id=*/0, server.id))
       continue;
-    if (!server.report.is_full()) return false;
+    if (!server.report.is_full() && server.report.free_bytes() >= replica_bytes) return false;
     has_full_target = true;
   }
   return has_full_target;
@@ -24,7 +25,7 @@ bool are_all_targets_full(const DataServers& servers, RedundancyScheme scheme,
 
 // A server that is down may return and complete the stripe, so its absence is no lack of space.
 bool is_repair_blocked_by_space(const DataServers& servers, RedundancyScheme scheme,
-                                const StripePlacement& stripe) {
+                                const StripePlacement& stripe, uint64_t replica_bytes) {
   const auto is_up = [&](const ReplicaPlacement& replica) {
     return servers.get_server(replica.server_id).is_up();
   };
@@ -36,7 +37,7 @@ bool is_repair_blocked_by_space(const DataServers& servers, RedundancyScheme sch
     return false;
   return std::ranges::count(stripe.replicas, pb::REPLICA_SYNCING, &ReplicaPlacement::state) > 0
              ? std::ranges::any_of(stripe.replicas, is_full)
-             : are_all_targets_full(servers, scheme, stripe);
+             : are_all_targets_full(servers, scheme, stripe, replica_bytes);
 }
 
 // The copy of this stripe may be queued behind the ones that advance. A target whose disk is
@@ -84,7 +85,8 @@ Status check_commit_quorum(const Term& term, const DataServers& servers, const F
   refusal.value().is_progressing =
       is_repair_progressing(servers, scheme, stripe, term.runtime.get_time());
   if (refusal.value().is_progressing) return refusal;
-  if (is_repair_blocked_by_space(servers, scheme, stripe)) {
+  if (is_repair_blocked_by_space(servers, scheme, stripe,
+                                 term.space_ledger.get_replica_bytes(file.id, stripe_index))) {
     refusal.value().code = ErrorCode::kNoSpace;
   } else if (may_be_lost(servers, stripe, scheme)) {
     return make_error(ErrorCode::kCorrupt,

@@ -500,6 +500,22 @@ TEST_P(TwoRackSpaceTest, FullClusterHasRoomToReplaceServerInItsRack) {
 }
 
 // The disks are large, and the `capacity` setting limits the servers.
+TEST_P(TwoRackSpaceTest, CommitOfAMountFailsIfTheReturnedRackHasTooLittleSpace) {
+  cluster.get_session_options().waits_through_outages = true;
+  cluster.get_session_options().operation_timeout = 10s;
+  const auto& servers = cluster.get_data_machines();
+  for (const size_t index : {1, 3}) {
+    servers[index]->crash_process();
+    servers[index]->get_disk().get_options().capacity_bytes = 2 * kMiB;
+  }
+  simulator.run_for(5s);
+  Writer& writer = open_writer("/file", 1);
+  ASSERT_THAT(simulator.run_task(write_bytes(writer, 0, 3 * kMiB), 10s), is_ok());
+  simulator.run_for(2s);
+  for (const size_t index : {1, 3}) servers[index]->start_process();
+  EXPECT_THAT(simulator.run_task(writer.file->close(), 60s), fails_with(ErrorCode::kNoSpace));
+}
+
 class CapacityTest : public SpaceTest {
  protected:
   CapacityTest() : SpaceTest(0, kDiskBytes) {}
