@@ -27,7 +27,7 @@ After each step it checks both states and a read of every block. A partition is 
 | What dates a report? | Its last stamp, or its arrival for writes without one | The abort, which precedes the writes of a mount that does not know of it |
 | What does an overwrite need? | A stamp after that time, **and** a descriptor from after the eviction | The stamp alone. A surviving rank's data sieving reads the gap as zeros before the report arrives, and writes them back. |
 | And for a write after the eviction? | A descriptor from after the report | The stamp. An only writer merges adjacent writes under the later stamp, so fill values would look later than the lost write. |
-| Which bytes? | The hull of the lost writes. After a crash or a refusal, all. | The exact ranges, which would need a second search in each replica. After a refusal, `ompio` skips blocks that the mount never sees. |
+| Which bytes? | The hull of the lost writes, if no later descriptor had the file open before the report; from offset 0 for a lost tail. Otherwise, and after a crash or a refusal, all. | The exact ranges, which would need a second search in each replica. After a refusal, `ompio` skips blocks that the mount never sees. |
 | When can an evicted writer no longer mark? | Once the file has been rewritten, and has then got a new name | After the rewrite alone: `MPI_File_set_size` of its own job looks the same |
 
 The last row has a cost. An evicted rank that writes on after a requeued job has rewritten the file **in place** marks it, although its bytes stay readable. Before, a truncate to 0 had silenced it.
@@ -60,12 +60,18 @@ A crashed mount's unsent writes leave no trace, so each relaxation needs evidenc
 
 | Case | Evidence |
 | --- | --- |
-| Padding | The later descriptors have replaced every earlier byte, there were at least 1 MiB of those, and no hole has a reported write or the end of a stored batch. A job that continues another does not overwrite its data. |
-| A restart within a lease of a power loss | A writer of the file was killed, as `mpirun` does to the survivors, and the lost client has not renewed since. That counts as its disconnection. |
-| A pointer file | A truncate after the loss, which shows as well as a growth that no tail is missing |
+| Padding | Every lost write is known, and none lies in a hole. After a crash or a refusal, there is no such evidence. |
+| A restart within a lease of a power loss | A program was killed on each file that the lost client writes, as `mpirun` does to the survivors, and that client has sent no request since. That counts as its disconnection. |
+| A pointer file | A truncate by a later descriptor, which shows as well as a growth that no tail is missing |
 
-Rejected for the restart: every descriptor since the client's last renewal. That includes the survivors, whose data sieving writes the old bytes of the whole file back. Rejected for padding: any hole, because a rank that opens the file after another's crash
-would complete a checkpoint with that part missing.
+Rejected for the restart: every descriptor since the client's last renewal. That includes the survivors, whose data sieving writes the old bytes of the whole file back.
+
+**Wrong guesses,** which a tester, a model, broke within 15 minutes:
+
+- Holes passed after a crash if the later descriptors had replaced every earlier byte, and at least 1 MiB. But a job may rewrite an index of that size at its end. The replicas also keep only the end of a writer's aborted batches, and a migration drops that. It was removed.
+- The hull sufficed for any descriptor from after the eviction. But one that reads a block before the report writes its stale bytes back, and a write at the end of the file lands on a lost tail.
+- Any truncate after the loss showed the file's end, also a survivor's. It now counts only if every open descriptor is a later one.
+- One kill dated all files of the client, until its next renewal. A file that it created meanwhile then counted as its own rewrite.
 
 ## Costs
 
@@ -84,13 +90,14 @@ In each row, the surviving machines see the same requests in both histories. The
 
 | Whole | Partial | Line |
 | --- | --- | --- |
-| A node fails before 1 MiB is saved. The requeued job leaves padding. | A rank dies with an unsent block. Ranks that open the file later write the others. | `rm -f` of the temporary file |
+| A node fails. The requeued job rewrites its blocks, and leaves padding. | A rank dies with an unsent block. Ranks that open the file later write the others, and update the index. | `rm -f` of the temporary file |
 | A writer that only extends its output dies. The next job truncates the file to its checkpoint and continues. | The writer also had an unsent overwrite below that size, as in an update in place, and the next job only sets the size. | `accept-loss` after the truncate |
 | A job stores every byte through a mapping, some with their old value. | It stores only into the bytes that change. The kernel writes back the same pages. | `rm -f` |
 | A job renames the failed step's directory to set it aside. | It renames that directory to publish it. | `rm -rf`, or `accept-loss -r` first |
 | A node loses power after `close` has returned, before the kernel's RELEASE. | That `close` was a child's, and the parent had more to write. | `accept-loss`, if the job had reported success |
 | A descriptor that was opened to write dies without a write since its commit. | It was a rank that had not yet written its part. | The same |
 | A dead node holds the lock that HDF5 tries once. | The holder is only paused, and a single try must not evict it. | `flock FILE true` |
-| An evicted rank writes on after the requeued job has rewritten the file in place. | Rank 0 of its own job has truncated and filled the file. | A temporary name |
+| A later program overwrites just the lost bytes before the report, or repeats a lost tail. | It writes back what it has read there, or appends. | A full rewrite |
+| An evicted rank writes or stores on after the requeued job has rewritten the file in place. | Rank 0 of its own job has truncated and filled the file. | A temporary name |
 
 Telling the second pair apart would take a round trip before each first write below the end of a file, which HDF5 and netCDF make in every file.

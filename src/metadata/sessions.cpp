@@ -33,6 +33,7 @@ Status Sessions::start_request(Caller& caller, const pb::RequestContext& context
   caller.origin = context.origin();
   RETURN_IF_ERROR(check_channel(caller));
   ClientSession& session = sessions_.at(caller.client_id);
+  session.disconnect_next_id = 0;
   const Client& client = term_.state.clients.at(caller.client_id);
   session.completed_below =
       std::max({session.completed_below, context.completed_below(), client.completed_below});
@@ -186,9 +187,17 @@ void Sessions::record_killed_writer(const File& file) {
   if (file.open_transaction_count <= 1) return;
   absl::erase_if(kill_times_, [&](const auto& entry) { return entry.second < min_time; });
   if (!kill_times_.emplace(file.id, now).second) return;
-  for (const Layout* layout : term_.state.prefetch_layouts(file.layout_ids)) {
+  const State& state = term_.state;
+  const auto is_of_other_job = [&](LayoutId layout_id) {
+    const Layout& layout = state.layouts.at(layout_id);
+    return layout.sets_loss_state() && !kill_times_.contains(layout.file_id);
+  };
+  for (const Layout* layout : state.prefetch_layouts(file.layout_ids)) {
     uint64_t& next_id = sessions_.at(layout->client_id).disconnect_next_id;
-    if (layout->may_write && next_id == 0) next_id = last_disconnect_id_ = term_.state.next_id;
+    if (layout->may_write && next_id == 0 &&
+        std::ranges::none_of(state.clients.at(layout->client_id).layout_ids, is_of_other_job)) {
+      next_id = last_disconnect_id_ = state.next_id;
+    }
   }
 }
 

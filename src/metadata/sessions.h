@@ -35,7 +35,7 @@ struct ClientSession {
   uint64_t connection_number = 0;
   ClusterTime ticket_expiry = 0;
   // The id counter when `channel` was found closed or at record_killed_writer(), or 0 after a
-  // renewal. A job that is requeued at once after a crash has higher layout ids.
+  // request. A job that is requeued at once after a crash has higher layout ids.
   uint64_t disconnect_next_id = 0;
 
   uint64_t completed_below = 0;
@@ -102,7 +102,7 @@ class Sessions {
     if (!client.layout_ids.empty()) last_disconnect_id_ = term_.state.next_id;
   }
   // A program was killed with `file` open for writing, as a job is after the loss of a node. So a
-  // writer of the file that never renews again counts as disconnected from now on.
+  // client that writes only such files, and sends no further request, counts as disconnected.
   void record_killed_writer(const File& file);
 
  private:

@@ -64,9 +64,10 @@ def test_refused_move_does_not_copy_to_another_file_system(machines: Machines,
 
 
 @needs_shared_mappings
-@pytest.mark.parametrize("is_rewritten", [False, True])
+@pytest.mark.parametrize("is_rewritten, name", [(False, "new"), (True, "new"), (True, "state")])
 def test_stores_under_a_lost_lock_stay_unreported_until_their_write_back(
-        machines: Machines, is_rewritten: bool) -> None:
+        machines: Machines, is_rewritten: bool, name: str) -> None:
+    """A program can store while its mount is paused, so only a rename dates the stores."""
     root = machines.paths[1]
     with start_interpreter(machines.paths[0] / "new") as writer:
         execute_successfully(writer, "fcntl.flock(descriptor, fcntl.LOCK_EX)", *STORES)
@@ -74,12 +75,15 @@ def test_stores_under_a_lost_lock_stay_unreported_until_their_write_back(
             wait_for_lost_transaction(machines, "new")
             if is_rewritten:
                 write_bytes_at(root / "new", 0, b"n" * 4096)
+            if name != "new":
+                os.rename(root / "new", root / name)
         (machines.paths[0] / "later").mkdir()  # It follows the reports of that mount.
         if not is_rewritten:
             with expect_error(errno.EIO):
                 os.rename(root / "new", root / "state")
         assert execute_line(writer, "mapping.flush()") == "EIO"
-    assert get_attributes(machines, "new")["is_incomplete"] != is_rewritten
+    assert get_attributes(machines, name)["is_incomplete"] == (name == "new")
+    assert not is_rewritten or (root / name).read_bytes() == b"n" * 4096
 
 
 @needs_root

@@ -10,7 +10,6 @@ from applications.interpreter import execute_successfully, start_interpreter
 from applications.machines import Machines
 from applications.marks import needs_shared_mappings
 from applications.system_calls import open_descriptor
-from applications.test_loss_states import get_states
 from applications.test_rewrite_recognition import (crash_writer_mount, rename_and_read,
                                                    start_writer, wait_for_abort)
 from applications.test_unchecked_writes import get_attributes, lose_write
@@ -42,37 +41,43 @@ def crash_after(machines: Machines, statement: str) -> None:
     wait_for_abort(machines)
 
 
-@pytest.mark.parametrize("fault", ["crash", "stall"])
 @pytest.mark.parametrize("skipped_index", [None, 1, 2], ids=["whole", "lost_block", "old_block"])
-def test_padding_needs_no_rewrite(machines: Machines, fault: str,
-                                  skipped_index: int | None) -> None:
+def test_padding_needs_no_rewrite_if_the_lost_writes_are_known(machines: Machines,
+                                                               skipped_index: int | None) -> None:
     write_padded_blocks(machines, (0, 2), b"1")
-    if fault == "stall":
-        lose_write(machines, "new", MIB, "LOST", (3 * MIB, "LOST"))
-    else:
-        data = os.urandom(64)
-        start_writer(machines)(f"os.pwrite(descriptor, {data!r}, {MIB})")
-        wait_until(lambda: sum(machines.cluster.has_bytes_on_disk(node, data)
-                               for node in machines.cluster.list_nodes("ds")) == 2,
-                   "both mirrors have stored the batch")
-        crash_writer_mount(machines)
-        wait_for_abort(machines)
+    lose_write(machines, "new", MIB, "LOST", (3 * MIB, "LOST"))
     write_padded_blocks(machines, set(range(4)) - {skipped_index}, b"2")
-    expected_values = b"\0002" if skipped_index is None else b"old"
-    assert set(rename_and_read(machines)) == set(expected_values)
+    assert set(rename_and_read(machines)) == set(b"\0002" if skipped_index is None else b"old")
 
 
-@pytest.mark.parametrize("is_before_eviction", [False, True])
-def test_hole_after_a_rewritten_header_may_be_a_lost_write(machines: Machines,
-                                                           is_before_eviction: bool) -> None:
-    (machines.paths[1] / "new").write_bytes(b"head")
-    start_writer(machines)("pass")
-    crash_writer_mount(machines)
-    wait_until(lambda: get_states(machines) == (False, True), "the writer is silent")
-    if not is_before_eviction:
-        wait_for_abort(machines)
+def test_hole_in_a_rewritten_file_may_be_the_block_of_a_crashed_writer(machines: Machines) -> None:
+    write_padded_blocks(machines, (0, 2), b"1")
+    crash_after(machines, f"os.pwrite(descriptor, b'LOST', {MIB})")
     write_padded_blocks(machines, (0, 2, 3), b"2")
     assert rename_and_read(machines) == b"old"
+
+
+@pytest.mark.parametrize("is_opened_first", [False, True])
+def test_killed_program_does_not_date_the_loss_of_another_file(
+        start_cluster: Callable[..., Cluster], is_opened_first: bool) -> None:
+    machines = Machines(start_cluster(data_servers=2, lease="6s", eviction_timeout="120s"), 2)
+    root = machines.paths[1]
+    (root / "state").write_bytes(b"old")
+    open_file = f"file = os.open('{machines.paths[0]}/new', os.O_WRONLY | os.O_CREAT)"
+    with (start_interpreter(machines.paths[0] / "log") as rank,
+          start_interpreter(root / "log") as killed_program):
+        execute_successfully(rank, open_file if is_opened_first else "pass")
+        execute_successfully(killed_program, "os.write(descriptor, b'line')")
+        killed_program.kill()
+        wait_until(lambda: get_attributes(machines, "log")["lost_transaction_count"] > 0,
+                   "the killed program's layout has ended")
+        if is_opened_first:
+            with open(root / "new", "r+b") as file:
+                file.write(b"head")
+        else:
+            execute_successfully(rank, open_file, "os.write(file, b'head'); os.fsync(file)")
+        with pause_process(machines.mounts[0].process.pid):
+            assert rename_and_read(machines) == b"old"
 
 
 def test_job_that_restarts_within_a_lease_of_a_power_loss_saves(
@@ -104,9 +109,12 @@ def test_pointer_file_is_whole_once_it_is_rewritten_and_truncated(machines: Mach
     assert rename_and_read(machines) == (b"step2" if is_truncated else b"old")
 
 
-@same_messages
-def test_padding_needs_no_rewrite_if_little_was_saved_before_the_crash(machines: Machines) -> None:
+@pytest.mark.parametrize("removes_file", [True, pytest.param(False, marks=same_messages)])
+def test_padding_needs_no_rewrite_after_a_crash(machines: Machines, removes_file: bool) -> None:
+    write_padded_blocks(machines, [0], b"1")
     crash_after(machines, "pass")
+    if removes_file:
+        (machines.paths[1] / "new").unlink()
     write_padded_blocks(machines, range(2), b"2")
     assert set(rename_and_read(machines)) == set(b"\0002")
 

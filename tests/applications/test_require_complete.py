@@ -16,7 +16,7 @@ from applications.test_loss_states import REQUIRE_COMPLETE, get_states
 from applications.test_lost_checkpoints import write_bytes_at
 from applications.test_unchecked_writes import get_attributes
 from support.cluster import Cluster
-from support.processes import wait_until
+from support.processes import pause_process, wait_until
 
 NAME = "runs/step/ranks/file"
 OVERWRITE = "os.pwrite(descriptor, b'HEAD', 0); os.fsync(descriptor)"
@@ -148,3 +148,23 @@ def test_rank_that_crashes_before_its_first_write_marks_what_the_others_write(
                    "mount 0 is evicted")
         execute_successfully(survivor, "pass" if is_written_first else OVERWRITE)
     assert get_states(machines, NAME) == (False, True)
+
+
+@pytest.mark.parametrize("is_link", [False, True])
+def test_new_name_for_a_log_does_not_wait_for_its_paused_appender(
+        start_cluster: Callable[..., Cluster], is_link: bool) -> None:
+    machines = Machines(start_cluster(data_servers=2, metadata_servers=1, lease="60s"), 2)
+    root = machines.paths[1]
+    (root / NAME).parent.mkdir(parents=True)
+    with start_interpreter(os.devnull) as program:
+        execute_successfully(program, f"log = os.open('{machines.paths[0] / NAME}', "
+                                      "os.O_WRONLY | os.O_CREAT | os.O_APPEND)",
+                             "os.write(log, b'line')")
+        with pause_process(machines.mounts[0].process.pid):
+            if is_link:
+                os.link(root / NAME, root / "archived")
+            else:
+                os.rename(root / "runs", root / "archived")
+        execute_successfully(program, "os.write(log, b'line'); os.close(log)")
+    name = "archived" if is_link else NAME.replace("runs", "archived")
+    assert get_attributes(machines, name)["lost_transaction_count"] == 0

@@ -266,12 +266,13 @@ class LossHistory:
             self.model.add_name()
 
     def migrate_file(self):
-        # It would wait for the writers of a marked file, and has to read it.
-        if self.model.losses and (self.model.descriptors or self.model.requires_complete):
+        if self.model.losses and self.model.descriptors:  # It would wait for those writers.
             return False
         print("migration")
-        self.cluster.run_command("migrate", f"/{self.name}", "--wait", "--stripe-count",
-                                 self.random.randint(1, 3))
+        result = self.cluster.run_command("migrate", f"/{self.name}", "--wait", "--stripe-count",
+                                          self.random.randint(1, 3), check=False)
+        is_restricted = self.model.requires_complete and self.model.losses
+        assert result.returncode == 0 or (is_restricted and "require_complete" in result.stderr)
         self.model.migrate_file()
 
     def accept_loss(self):

@@ -57,8 +57,11 @@ class LossModel:
         self._evictions = []
         self._idle_losses = []
         self._fault_time = 0  # A requeued job has opened the file after it.
-        self._end_time = 0  # Of the last truncate, or the open of the last descriptor that grew it.
+        self._end_time = 0  # The open of the last descriptor that has grown or truncated it.
         self._lost_end = 0
+        self._last_open_time = 0
+        # An overwrite of the lost blocks may be a write-back of stale ones, or an append.
+        self._needs_whole_rewrite = False
 
     # Calls.
 
@@ -69,6 +72,7 @@ class LossModel:
             is_writer = True if True in states else None if None in states else False
         descriptor = Descriptor(next(self._clock), is_writer)
         self.descriptors.append(descriptor)
+        self._last_open_time = descriptor.open_time
         if is_writer is not False:
             self.start_writing(is_writer)
         return descriptor
@@ -90,15 +94,18 @@ class LossModel:
         for index in blocks:
             self.blocks[index] = Block(value, next(self._clock), descriptor.open_time)
         if blocks.stop > self.size:
+            self._needs_whole_rewrite |= bool(self.losses)
             self.size = blocks.stop
             self._end_time = max(self._end_time, descriptor.open_time)
 
     def truncate_file(self, size):
         self.start_writing()
         self.size = size
-        self._end_time = next(self._clock)
+        time = next(self._clock)
+        self._end_time = max(self._end_time, min(
+            (descriptor.open_time for descriptor in self.descriptors), default=0))
         self._lost_end = min(self._lost_end, size)
-        self.blocks[size:] = [Block(change_time=self._end_time) for _ in self.blocks[size:]]
+        self.blocks[size:] = [Block(change_time=time) for _ in self.blocks[size:]]
         if size == 0:
             self._clear_losses(is_rewritten=True)
 
@@ -133,13 +140,19 @@ class LossModel:
 
     def report_losses(self, eviction, later_losses):
         """The mount has resumed, has lost or refused `later_losses`, and has closed the file."""
+        # Below require_complete, the checks open the file for writing too.
+        self._needs_whole_rewrite |= bool(
+            later_losses or self.requires_complete or eviction.loss not in self.losses
+            or self._last_open_time > min(loss.time for loss in self.losses))
         for losses in (self.losses, self._idle_losses):
             losses[:] = [loss for loss in losses if loss is not eviction.loss]
         if eviction.is_retired:
             return
         for loss in filter(None, [eviction.lost_write, *later_losses]):
             loss.is_certain &= eviction.is_retired is False
-            self.losses.append(loss)
+            if loss.blocks is None or not all(
+                    self._is_truncated(loss, index) for index in loss.blocks):
+                self.losses.append(loss)
         if later_losses:
             self._fault_time = next(self._clock)
 
@@ -191,14 +204,14 @@ class LossModel:
 
         return [loss for loss in self.losses if not is_cured(loss)]
 
-    def _is_requeued(self):
-        def is_truncated(loss, index):
-            return index >= self.size and self.blocks[index].change_time > loss.time
+    def _is_truncated(self, loss, index):
+        return index >= self.size and self.blocks[index].change_time > loss.time
 
-        if any(loss.blocks is None for loss in self.losses):
+    def _is_requeued(self):
+        if any(loss.blocks is None or self._needs_whole_rewrite for loss in self.losses):
             return self._is_whole_file_requeued()
         indexes = [index for loss in self.losses for index in loss.blocks
-                   if not is_truncated(loss, index)]
+                   if not self._is_truncated(loss, index)]
         return not indexes or all(map(self.must_permit_read, range(min(indexes), max(indexes) + 1)))
 
     def _is_whole_file_requeued(self):
@@ -208,6 +221,7 @@ class LossModel:
 
     def _clear_losses(self, is_rewritten):
         self.losses.clear()
+        self._needs_whole_rewrite = False
         if is_rewritten and self.size == 0:
             self._idle_losses.clear()
         for eviction in self._evictions:

@@ -115,8 +115,34 @@ void Handle::retire() {
 
 Task<Result<uint64_t>> Handle::read(Cursor& cursor, DescriptorReads& reads,
                                     std::span<const ReadPiece> pieces, ByteRange range) {
+  if (!pieces.front().must_be_committed) {
+    return read_range(cursor, reads, pieces, range, /*is_comparison=*/false);
+  }
+  return read_pages(cursor, reads, pieces, range);
+}
+
+Task<Result<uint64_t>> Handle::read_pages(Cursor& cursor, DescriptorReads& reads,
+                                          std::span<const ReadPiece> pieces, ByteRange range) {
   // Any writable descriptor may store into a cached page without a call.
-  if (pieces.front().must_be_committed) CO_RETURN_IF_ERROR(co_await announce_stores(file_));
+  CO_RETURN_IF_ERROR(co_await announce_stores(file_));
+  co_await file_->commit_writes(range);
+  // A write-back has reserved stamps for the pages that it compares, and shows them to nobody.
+  const bool is_comparison = std::ranges::equal(
+      writer_.get_pending_ranges().intersect(range).get_ranges(), std::array{range});
+  CO_ASSIGN_OR_RETURN(const uint64_t byte_count,
+                      co_await read_range(cursor, reads, pieces, range, is_comparison));
+  if (!is_comparison && std::ranges::any_of(file_->handles, &Handle::is_writable)) {
+    ClusterTime stamp = 0;
+    for (Handle* handle : file_->handles)
+      stamp = std::max(stamp, handle->layout_.get_stamp_floor());
+    file_->page_stamps.record_range(range, stamp + 1);
+  }
+  co_return byte_count;
+}
+
+Task<Result<uint64_t>> Handle::read_range(Cursor& cursor, DescriptorReads& reads,
+                                          std::span<const ReadPiece> pieces, ByteRange range,
+                                          bool is_comparison) {
   if (own_writes_.is_file_private() && !pieces.front().must_be_committed) {
     CO_ASSIGN_OR_RETURN(const auto byte_count, co_await read_without_commit(cursor, reads, pieces));
     if (byte_count) co_return *byte_count;
@@ -129,11 +155,6 @@ Task<Result<uint64_t>> Handle::read(Cursor& cursor, DescriptorReads& reads,
   if (file_->view.get_unseen_end() > 0) CO_RETURN_IF_ERROR(co_await layout_.refresh());
   if (!is_writable_) co_return co_await read_current_view(reads, pieces);
   if (!co_await confirm_any_view_lease()) {
-    // A write-back has reserved stamps for the pages that it compares, and shows them to nobody.
-    const bool is_comparison =
-        pieces.front().must_be_committed &&
-        std::ranges::equal(writer_.get_pending_ranges().intersect(range).get_ranges(),
-                           std::array{range});
     CO_RETURN_IF_ERROR(co_await layout_.synchronize_view(range, !is_comparison));
   }
   co_return co_await read_committed(reads, pieces);
@@ -267,6 +288,10 @@ Task<Status> Handle::write_with_stamps(Cursor& cursor, std::span<const WritePiec
                                        ByteRange range, ReservedStamps stamps) {
   own_writes_.begin_change();
   const Status status = co_await writer_.write_with_stamps(cursor.stream, pieces, range, stamps);
+  const ClusterTime end_stamp = stamps.first_time + static_cast<ClusterTime>(stamps.count);
+  for (const WritePiece& piece : status ? pieces : pieces.first(0)) {
+    file_->page_stamps.record_range({piece.offset, piece.offset + piece.bytes.size()}, end_stamp);
+  }
   own_writes_.finish_unknown_change();  // An earlier call may outrank this one.
   co_return status;
 }

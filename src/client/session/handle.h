@@ -4,6 +4,7 @@
 #include "client/read/hole_finder.h"
 #include "client/read/own_writes.h"
 #include "client/read/read_ahead.h"
+#include "client/session/page_stamps.h"
 #include "client/session/size_pinner.h"
 #include "client/write/writer.h"
 
@@ -22,6 +23,7 @@ struct SharedFile {
   std::map<uint64_t, bool> has_lost_locks;  // By OpenOptions::lock_owner of the open Files.
 
   bool is_mapped = false;  // See File::record_mapping().
+  PageStamps page_stamps;  // Of the pages that were read beside a writable handle.
 
   // The committed size, extended by the handles' uncommitted writes.
   [[nodiscard]] uint64_t get_size() const;
@@ -109,6 +111,11 @@ class Handle : public std::enable_shared_from_this<Handle> {
   Task<> flush_range(ByteRange range);
 
  private:
+  Task<Result<uint64_t>> read_pages(Cursor& cursor, DescriptorReads& reads,
+                                    std::span<const ReadPiece> pieces, ByteRange range);
+  Task<Result<uint64_t>> read_range(Cursor& cursor, DescriptorReads& reads,
+                                    std::span<const ReadPiece> pieces, ByteRange range,
+                                    bool is_comparison);
   bool use_any_view_lease();
   Task<bool> confirm_any_view_lease();
   Task<Result<uint64_t>> read_current_view(DescriptorReads& reads,

@@ -26,13 +26,19 @@ void LossReporter::report_possible_loss(const Layout& layout, const Writer& writ
 }
 
 void LossReporter::report_unwritten_ranges(const Layout& layout, const RangeSet& ranges,
-                                           LossEffect effect, ClusterTime max_stamp, Duration age) {
+                                           LossEffect effect, Duration age,
+                                           const PageStamps* pages) {
   LossReport report;
   report.request.set_age_ns((age - get_max_drift(age)).count());
   ByteRange hull;
   for (const ByteRange range : ranges.get_ranges()) {
     hull = hull.get_hull(range);
-    if (effect == LossEffect::kHidesOlderBytes) report.writes.push_back({range, max_stamp});
+    if (effect != LossEffect::kHidesOlderBytes) continue;
+    if (pages != nullptr) {
+      pages->append_lost_stores(range, report.writes);
+    } else {
+      report.writes.push_back({range, INT64_MAX});
+    }
   }
   *report.request.mutable_lost_range() = encode_range(hull);
   report.request.set_is_incomplete(effect != LossEffect::kMayBeIncomplete);

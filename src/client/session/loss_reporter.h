@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "client/session/page_stamps.h"
 #include "client/write/writer.h"
 #include "protocol/range_set.h"
 
@@ -34,10 +35,10 @@ class LossReporter {
   void report_loss(const Layout& layout, const Writer& writer);
   // The same without SessionOptions::marks_lost_writes: the file only may be incomplete.
   void report_possible_loss(const Layout& layout, const Writer& writer);
-  // For writes that never got a stamp. They outrank no bytes from `max_stamp` on, and their last
-  // call has begun at least `age` ago.
+  // For writes that never got a stamp, and whose last call has begun at least `age` ago. With
+  // `pages`, they outrank only the bytes that their page has had.
   void report_unwritten_ranges(const Layout& layout, const RangeSet& ranges, LossEffect effect,
-                               ClusterTime max_stamp = INT64_MAX, Duration age = 0s);
+                               Duration age, const PageStamps* pages = nullptr);
   // For a writable layout that the metadata server may have aborted, with nothing lost.
   // If the layout has a reopen callback, removes and invokes that instead.
   void report_no_loss(const Layout& layout);

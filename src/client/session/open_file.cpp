@@ -104,6 +104,8 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
   Task<Status> write(std::span<const WritePiece> pieces, LocalTime* return_time) override {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
     CO_ASSIGN_OR_RETURN(const ByteRange range, get_hull(pieces));
+    const LocalTime start_time = session_.get_runtime().get_time();
+    failed_write_.reset();
     ActivityRecorder::Timer timer = start_timer(pb::CALL_WRITE);
     if (shared_->is_append()) CO_RETURN_IF_ERROR(co_await end_append());
     // A new layout is opened only if the buffered bytes are committed. Others may have overwritten
@@ -120,12 +122,14 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
                  : handle.write(cursor, unwritten, unwritten_range, return_time, buffered_count);
     });
     if (!status) {
+      failed_write_ = {range.offset, start_time};
       // The abort of a layout that has ended reports its loss.
       const Layout& layout = get_layout();
       if (!layout.get_lease()->get_options().marks_lost_writes && layout.get_status() &&
           !has_error(status, ErrorCode::kInterrupted)) {
         session_.get_loss_reporter().report_unwritten_ranges(
-            get_refusal_layout(), RangeSet({range}), LossEffect::kMayBeIncomplete);
+            get_refusal_layout(), RangeSet({range}), LossEffect::kMayBeIncomplete,
+            take_write_age(range));
         if (!has_error(status, ErrorCode::kTimeout)) co_await session_.delay_failure();
       }
       co_return status;
@@ -368,13 +372,14 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
     }
     const bool follows_loss = !session_.get_locks().list_lost_locks().empty();
     co_return co_await report_ranges(std::move(ranges), LossEffect::kHidesOlderBytes, follows_loss,
-                                     may_be_outdated ? open_time_ : INT64_MAX);
+                                     /*age=*/0s, may_be_outdated ? &file_->page_stamps : nullptr);
   }
 
   Task<> report_refused_write(ByteRange range, bool ignores_errors, bool follows_loss) override {
     std::ignore = co_await report_ranges(
         RangeSet({range.intersect(kWholeFile)}),
-        ignores_errors ? LossEffect::kHidesOlderBytes : LossEffect::kMayBeIncomplete, follows_loss);
+        ignores_errors ? LossEffect::kHidesOlderBytes : LossEffect::kMayBeIncomplete, follows_loss,
+        take_write_age(range));
   }
 
   Task<Status> acquire_layout(ByteRange range, pb::Iomode iomode) override {
@@ -502,10 +507,18 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
     return {session_.get_activity(), label_, kind};
   }
 
-  // The metadata server takes the end of a layout for the time of its writes. With `follows_loss`,
-  // they must hide nothing that the next holder of a lost lock has written.
-  Task<Status> report_ranges(RangeSet ranges, LossEffect effect, bool follows_loss,
-                             ClusterTime max_stamp = INT64_MAX) {
+  // Returns the time since the start of the write() to `range` that has just failed, or else 0. It
+  // may have waited since before a truncate that covers it.
+  Duration take_write_age(ByteRange range) {
+    const auto write = std::exchange(failed_write_, std::nullopt);
+    return write && write->first == range.offset ? session_.get_runtime().get_time() - write->second
+                                                 : 0s;
+  }
+
+  // The writes of a layout hide nothing from after its end. With `follows_loss`, that keeps them
+  // from hiding what the next holder of a lost lock has written.
+  Task<Status> report_ranges(RangeSet ranges, LossEffect effect, bool follows_loss, Duration age,
+                             const PageStamps* pages = nullptr) {
     const Layout* layout = &get_refusal_layout();
     if (follows_loss && layout->get_status()) {
       const std::shared_ptr<Handle>& previous = shared_->get_previous_handle();
@@ -517,7 +530,7 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
     }
     if (ranges.is_empty()) co_return Status();
     if (layout->get_ticket().empty()) co_return layout->get_status();
-    session_.get_loss_reporter().report_unwritten_ranges(*layout, ranges, effect, max_stamp);
+    session_.get_loss_reporter().report_unwritten_ranges(*layout, ranges, effect, age, pages);
     co_await session_.delay_failure();
     co_return Status();
   }
@@ -611,7 +624,7 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
   pb::Attributes attributes_;
   std::shared_ptr<SharedHandle> shared_;
   std::shared_ptr<Cursor> cursor_;  // On the handle that the descriptor has used last.
-  ClusterTime open_time_ = cursor_->handle->get_layout().get_stamp_floor();
+  std::optional<std::pair<uint64_t, LocalTime>> failed_write_;  // Its offset and start time.
   std::shared_ptr<SharedFile> file_;
   std::shared_ptr<const SizePin> pin_;  // From the last pin_size().
   uint64_t lock_loss_count_;            // Of file_, at open.

@@ -27,11 +27,6 @@ bool has_lost_byte(const LostExtents& lost, const pb::CheckRewrite::Request& req
   return false;
 }
 
-bool has_byte(const ExtentIndex& index, uint64_t offset) {
-  const ExtentIndex::Iterator extent(index, offset);
-  return extent != ExtentIndex::end() && extent->offset <= offset;
-}
-
 }  // namespace
 
 bool is_stripe_rewritten(const ExtentIndex& index, const pb::CheckRewrite::Request& request,
@@ -84,22 +79,17 @@ Task<Result<rpc::Response<pb::CheckRewrite>>> RewriteService::handle_check_rewri
     reply->set_is_rewritten(is_stripe_rewritten(ExtentIndex(), request));
     co_return *reply;
   }
-  std::vector<uint64_t> batch_ends;
   for (const LayoutId layout_id : request.unreported_layout_ids()) {
     const uint64_t end_offset = store->get_state().find_uncommitted_end(layout_id);
     if (end_offset > request.end_offset()) co_return *reply;
-    if (end_offset == 0) continue;
-    reply->add_layout_ids_with_batches(layout_id);
-    if (request.allows_holes()) batch_ends.push_back(end_offset);
+    if (end_offset > 0) reply->add_layout_ids_with_batches(layout_id);
   }
   const ReplicaStore::View view = co_await store->get_view();
   std::shared_ptr<const LostExtents> lost = store->get_state().get_summary().lost_extents;
   // The writes of an earlier loss have been accepted or repeated.
   if (request.loss_id() == 0 || (lost && lost->get_loss_id() < request.loss_id())) lost = nullptr;
-  Callback check = [reply, request, index = view.index, lost, batch_ends] {
-    reply->set_is_rewritten(
-        std::ranges::all_of(batch_ends, [&](uint64_t end) { return has_byte(*index, end - 1); }) &&
-        is_stripe_rewritten(*index, request, lost.get()));
+  Callback check = [reply, request, index = view.index, lost] {
+    reply->set_is_rewritten(is_stripe_rewritten(*index, request, lost.get()));
   };
   co_await target.disk->get_storage().process_extents(view.index->get_extent_count(),
                                                       std::move(check));

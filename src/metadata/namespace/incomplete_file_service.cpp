@@ -217,7 +217,11 @@ Task<Result<absl::btree_set<FileId>>> IncompleteFileService::check_source(const 
   absl::btree_set<FileId> file_ids;
   if (!caller.outcome) file_ids = find_source_files(state, caller, request);
   if (file_ids.empty()) co_return file_ids;
-  const absl::btree_set<FileId> aborted_file_ids = co_await flush_writers(caller, file_ids);
+  const FileId renamed_id = std::is_same_v<Request, pb::Rename::Request>
+                                ? find_source(state, caller, request)->get_id()
+                                : 0;
+  const absl::btree_set<FileId> aborted_file_ids =
+      co_await flush_writers(caller, file_ids, renamed_id);
   // A writer that did not answer the flush may still report lost writes.
   const auto is_refused = [&](FileId file_id) {
     const File* file = state.find_file(file_id);
@@ -271,15 +275,18 @@ void IncompleteFileService::retire_aborts(const absl::btree_set<FileId>& file_id
   }
 }
 
-Task<absl::btree_set<FileId>> IncompleteFileService::flush_writers(
-    const Caller& caller, absl::btree_set<FileId> file_ids) {
+Task<absl::btree_set<FileId>> IncompleteFileService::flush_writers(const Caller& caller,
+                                                                   absl::btree_set<FileId> file_ids,
+                                                                   FileId renamed_id) {
   std::vector<Recalls::RecallPointer> flushes;
   std::vector<FileId> flushed_file_ids;
   for (const FileId file_id : file_ids) {
+    const bool flushes_appenders =
+        file_id == renamed_id || term_.state.inodes.at(file_id).name_counts.contains(renamed_id);
     for (const LayoutId layout_id : term_.state.files.at(file_id).layout_ids) {
       const Layout& layout = term_.state.layouts.at(layout_id);
       // A recall of its segments leaves a holder with unwritten data, such as stores in a mapping.
-      if (!layout.may_write || layout.is_idle) continue;
+      if (!layout.may_write || layout.is_idle || (layout.is_append && !flushes_appenders)) continue;
       flushes.push_back(recalls_.start_recall(layout, {.range = kWholeFile, .is_flush = true}));
       flushed_file_ids.push_back(file_id);
     }

@@ -32,9 +32,11 @@ class IncompleteFileService {
   // Returns the files below the source that the new name makes final.
   template <typename Request>
   Task<Result<absl::btree_set<FileId>>> check_source(const Caller& caller, const Request& request);
-  // Returns the files of which a writer has ended meanwhile without a commit.
+  // Returns the files of which a writer has ended meanwhile without a commit. The eviction of an
+  // appender sets no state, so one is flushed only if `renamed_id` is its file or its directory.
   Task<absl::btree_set<FileId>> flush_writers(const Caller& caller,
-                                              absl::btree_set<FileId> file_ids);
+                                              absl::btree_set<FileId> file_ids,
+                                              FileId renamed_id = 0);
   // Writers that were aborted before the last rewrite of these files can no longer mark them.
   void retire_aborts(const absl::btree_set<FileId>& file_ids);
   // Tells the holders of the file's layouts that its view has changed.

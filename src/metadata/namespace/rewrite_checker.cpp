@@ -17,6 +17,8 @@ constexpr size_t kMaxBackgroundCheckCount = 16;
 constexpr size_t kMaxRunningStripeCheckCount = 256;
 // A commit during a check invalidates its result.
 constexpr int kMaxRewriteCheckAttemptCount = 3;
+// Below this size, an overwrite of every byte may be the update of a header.
+constexpr uint64_t kMaxHeaderSize = kMiB;
 
 // True if the file is small and its rewrite has added no byte. That cannot repeat a lost tail.
 bool may_be_header_update(const File& file) {
@@ -27,17 +29,7 @@ bool may_be_header_update(const File& file) {
 
 bool is_lost_range_known(const File& file) {
   const LossState& losses = get_losses(file);
-  return is_incomplete(file) && losses.lost_offset && losses.unreported_layout_ids.empty();
-}
-
-// True if a hole that no known write covers is padding. Where writes may be unknown, that needs a
-// job that has started anew: one that replaces every earlier byte, and more than a header.
-bool may_have_padding(const File& file) {
-  const LossState& losses = get_losses(file);
-  const bool had_data =
-      file.bulk_layout_id != 0 && file.bulk_layout_id < losses.first_later_layout_id;
-  return !losses.has_possible_loss && losses.unrecorded_report_ids.empty() &&
-         (is_lost_range_known(file) || had_data);
+  return is_incomplete(file) && losses.has_lost_offset() && losses.unreported_layout_ids.empty();
 }
 
 auto make_missing_rewrite_error(FileId file_id, uint32_t stripe) {
@@ -164,7 +156,8 @@ Task<Status> RewriteChecker::check_file(const File& file) {
   pb::CheckRewrite::Request request = make_rewrite_request(
       file, is_lost_range_known(file) ? ByteRange{*losses.lost_offset, losses.lost_end}
                                       : ByteRange{0, file.size});
-  request.set_allows_holes(may_have_padding(file));
+  // A hole is padding only if the replicas list every lost write.
+  request.set_allows_holes(is_lost_range_known(file) && losses.unrecorded_report_ids.empty());
   request.set_loss_id(losses.loss_id);
   request.mutable_unreported_layout_ids()->Add(losses.unreported_layout_ids.begin(),
                                                losses.unreported_layout_ids.end());

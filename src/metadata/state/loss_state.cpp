@@ -18,11 +18,34 @@ void advance_later_layouts(LossState& losses, LayoutId first_later_id) {
   excluded_ids.erase(excluded_ids.begin(), excluded_ids.lower_bound(first_later_id));
 }
 
-// Has no effect if a report has left the range of the loss unknown.
-void lower_lost_offset(LossState& losses, uint64_t offset) {
-  if (losses.lost_offset || (losses.loss_id == 0 && !losses.has_possible_loss)) {
-    losses.lost_offset = std::min(losses.lost_offset.value_or(offset), offset);
+// True if an overwrite of just the reported bytes can cure `loss`. Until the report, a later
+// descriptor may have read their older values, which it would write back.
+bool is_loss_isolated(const State& state, const File& file, const stored::AddLoss& loss) {
+  const LossState& losses = get_losses(file);
+  const bool is_first_report = losses.loss_id == 0 && !losses.has_possible_loss;
+  if (!loss.has_lost_offset() ||
+      !(losses.has_lost_offset() || (is_first_report && !losses.lost_offset))) {
+    return false;
   }
+  if (!losses.history.aborts.contains(loss.layout_id())) return true;
+  const LayoutId first_later_id = losses.first_later_layout_id;
+  return losses.unreported_layout_ids.contains(loss.layout_id()) &&
+         std::none_of(file.layout_ids.lower_bound(first_later_id), file.layout_ids.end(),
+                      [&](LayoutId layout_id) {
+                        const Layout& layout = state.layouts.at(layout_id);
+                        return layout.may_write && !layout.is_append &&
+                               layout.first_layout_id >= first_later_id;
+                      });
+}
+
+// Returns the first layout of the oldest descriptor that can have truncated the file, or 0.
+LayoutId find_oldest_writer(const State& state, const File& file) {
+  LayoutId oldest_id = 0;
+  for (const Layout* layout : state.prefetch_layouts(file.layout_ids)) {
+    if (!layout->may_write || state.clients.at(layout->client_id).is_silent()) continue;
+    if (oldest_id == 0 || layout->first_layout_id < oldest_id) oldest_id = layout->first_layout_id;
+  }
+  return oldest_id;
 }
 
 void set_file_membership(absl::btree_set<FileId>& file_ids, FileId file_id, bool is_member) {
@@ -164,6 +187,7 @@ void RecordApplier::change_losses(File& file, absl::FunctionRef<void(LossState&)
   set_file_membership(state_.file_ids_with_unretired_aborts, file.id,
                       history.retired_abort_count < history.abort_count);
   if (losses.has_loss()) return;
+  losses.lost_offset.reset();
   losses.lost_end = 0;
   losses.excluded_layout_ids.clear();
   if (history.aborts.empty() && record_.format_version() < kWriteTimeFormatVersion) {
@@ -183,8 +207,8 @@ Status RecordApplier::add_loss(const stored::AddLoss& loss) {
   ASSIGN_OR_RETURN(File * file, get_file(loss.file_id()));
   ++file->change_count;
   change_losses(*file, [&](LossState& losses) {
-    if (loss.has_lost_offset()) {
-      lower_lost_offset(losses, loss.lost_offset());
+    if (is_loss_isolated(state_, *file, loss)) {
+      losses.lost_offset = std::min(losses.lost_offset.value_or(kMaxFileSize), loss.lost_offset());
     } else {
       losses.lost_offset.reset();
     }
@@ -277,6 +301,10 @@ void RecordApplier::record_unclean_end(File& file, const Layout& layout,
   ++file.change_count;
   change_losses(file, [&](LossState& losses) {
     advance_later_layouts(losses, silence_next_id != 0 ? silence_next_id : state_.next_id);
+    // Its OPEN may have been waiting at that time.
+    if (record_.format_version() >= kWriteTimeFormatVersion) {
+      advance_later_layouts(losses, layout.id + 1);
+    }
     auto& aborts = losses.history.aborts;
     aborts[layout.id] = {removal.abort_time(), losses.history.abort_count++};
     losses.lost_end = std::max(losses.lost_end, removal.lost_end());
@@ -298,27 +326,22 @@ void RecordApplier::record_commit_after_loss(File& file, const Layout& layout,
       (commit.end_offset() > file.size || file.allocation.hole_bytes > 0)) {
     file.growth_layout_id = std::max(file.growth_layout_id, layout.first_layout_id);
   }
-  if (file.bulk_layout_id == 0 && commit.report_id() == 0) {
-    Allocation allocation = file.allocation;
-    const uint64_t size = std::max(file.size, commit.end_offset());
-    allocation.record_change(file.size, size, commit.written_bytes());
-    if (size - allocation.hole_bytes >= kMaxHeaderSize)
-      file.bulk_layout_id = layout.first_layout_id;
-  }
-  if (!file.losses) return;
+  if (!get_losses(file).has_loss()) return;
   LossState& losses = *file.losses;
-  // It may land on bytes whose loss is reported later, so an overwrite of those cannot suffice.
-  if (layout.is_append && commit.report_id() == 0 &&
-      losses.history.abort_count > losses.history.rewritten_abort_count) {
-    lower_lost_offset(losses, 0);
-  }
-  if (!losses.has_loss()) return;
   if (commit.report_id() != 0) {
     losses.unrecorded_report_ids.erase(commit.report_id());
     if (losses.unrecorded_report_ids.empty()) losses.unrecorded_write = {};
     return;
   }
-  // An append lands on lost bytes by accident.
+  if (!losses.unreported_layout_ids.empty() &&
+      layout.first_layout_id >= losses.first_later_layout_id) {
+    losses.lost_offset = kUnknownLostOffset;  // See is_loss_isolated().
+  }
+  // A write at the end of the file lands on a lost tail by accident.
+  if (losses.has_lost_offset() && file.size < std::min(commit.end_offset(), losses.lost_end)) {
+    losses.lost_offset = 0;
+  }
+  // So does an append.
   const bool is_append_to_loss = layout.is_append && file.size < std::max(losses.lost_end, 1UL);
   const LayoutId first_later_id = losses.first_later_layout_id;
   if (layout.id < first_later_id ||
@@ -334,16 +357,17 @@ void RecordApplier::record_commit_after_loss(File& file, const Layout& layout,
 void RecordApplier::truncate_losses(File& file, const stored::SetSize& change) {
   std::ignore = end_idle_state(file.id, state_.next_id);  // The file exists.
   if (!change.is_truncate() && change.size() >= file.size) return;
-  if (change.size() < kMaxHeaderSize) file.bulk_layout_id = 0;
   if (change.size() == 0) file.truncate_time = std::max(file.truncate_time, change.time());
   // As a growth does, it shows that no tail is missing. It has no time before format version 8.
-  if (change.size() > 0 && change.time() != 0) file.growth_layout_id = state_.next_id - 1;
+  if (change.size() > 0 && change.time() != 0 && may_be_incomplete(file)) {
+    file.growth_layout_id = std::max(file.growth_layout_id, find_oldest_writer(state_, file));
+  }
   if (!file.losses) return;
   if (change.size() == 0) return clear_losses(file, /*is_rewrite=*/true);
   change_losses(file, [&](LossState& losses) {
     losses.lost_end = std::min(losses.lost_end, change.size());
     if (change.time() == 0) return;
-    if (losses.lost_offset && change.size() <= *losses.lost_offset) {
+    if (losses.has_lost_offset() && change.size() <= *losses.lost_offset) {
       losses.loss_id = 0;
       losses.lost_offset.reset();
       losses.unrecorded_write = {};

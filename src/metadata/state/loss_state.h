@@ -18,8 +18,8 @@ struct State;
 
 // From this format version on, a loss has the time of its write call.
 inline constexpr uint32_t kWriteTimeFormatVersion = 8;
-// Below this size, an overwrite of every byte may be the update of a header.
-inline constexpr uint64_t kMaxHeaderSize = kMiB;
+
+inline constexpr uint64_t kUnknownLostOffset = UINT64_MAX;
 
 // The members are as in stored::LossState.
 struct LossState {
@@ -39,7 +39,8 @@ struct LossState {
   bool has_possible_loss = false;
   absl::btree_set<LayoutId> unreported_layout_ids;
   absl::btree_set<LayoutId> idle_layout_ids;
-  std::optional<uint64_t> lost_offset;
+  std::optional<uint64_t>
+      lost_offset;  // kUnknownLostOffset also keeps later reports from setting it.
   uint64_t lost_end = 0;
   ClusterTime loss_time = 0;
   absl::btree_set<LayoutId> excluded_layout_ids;
@@ -52,6 +53,9 @@ struct LossState {
   // True if either state is set.
   [[nodiscard]] bool has_loss() const {
     return loss_id != 0 || has_possible_loss || !unreported_layout_ids.empty();
+  }
+  [[nodiscard]] bool has_lost_offset() const {
+    return lost_offset && *lost_offset != kUnknownLostOffset;
   }
   // True if the MARKINCOMPLETE of this aborted layout is outstanding.
   [[nodiscard]] bool awaits_report(LayoutId layout_id) const {

@@ -82,7 +82,6 @@ void encode_file(const File& file, absl::flat_hash_set<uint64_t>& ring_ids, stor
   message.set_content_change_count(file.content_change_count);
   message.set_truncate_time(file.truncate_time);
   message.set_growth_layout_id(file.growth_layout_id);
-  message.set_bulk_layout_id(file.bulk_layout_id);
   message.set_keeps_require_complete(file.keeps_require_complete);
   encode_released_ranges(file.released, *message.mutable_released());
   message.set_released_expiry(file.released_expiry);

@@ -118,11 +118,9 @@ struct File {
   uint32_t lost_transaction_count = 0;
   std::unique_ptr<LossState> losses;  // Read it with get_losses().
   ClusterTime truncate_time = 0;      // Of the last truncate to 0.
-  // The latest descriptor whose commit has extended the file or filled a hole, or the last id
-  // before a truncate. It is 0 after the last writer has closed a file without a loss.
+  // The latest descriptor whose commit has extended the file or filled a hole, or that has
+  // truncated it. It is 0 after the last writer has closed a file without a loss.
   LayoutId growth_layout_id = 0;
-  // The descriptor whose commit has brought the written bytes to kMaxHeaderSize; 0 below that.
-  LayoutId bulk_layout_id = 0;
   // It has lost a name below require_complete, and has had a loss or a writer ever since.
   bool keeps_require_complete = false;
   // Replicas have uncommitted batches from before a restore. Their abort record waits for the

@@ -87,7 +87,6 @@ Status RecordApplier::create_file(FileId file_id, const stored::File& message) {
             .lost_transaction_count = message.lost_transaction_count(),
             .truncate_time = message.truncate_time(),
             .growth_layout_id = message.growth_layout_id(),
-            .bulk_layout_id = message.bulk_layout_id(),
             .keeps_require_complete = message.keeps_require_complete(),
             .has_stale_batches = message.has_stale_batches(),
             .stale_stripes = {message.stale_stripes().begin(), message.stale_stripes().end()},

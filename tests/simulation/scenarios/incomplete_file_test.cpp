@@ -334,7 +334,7 @@ TEST_F(IncompleteFileScenario, WritesAfterATruncateAreMarkedAlthoughTheirHandleI
   EXPECT_EQ(get_lost_ranges(), "0-4");
 }
 
-TEST_F(IncompleteFileScenario, OnlyALaterDescriptorOrATruncateClearsTheMark) {
+TEST_F(IncompleteFileScenario, OnlyAFullRewriteOrATruncateToZeroClearsTheMark) {
   commit_writes({{0, "head"}});
   Client& earlier_writer = add_client();
   lose_writes({{4, std::string(96, 'L')}});
@@ -346,9 +346,9 @@ TEST_F(IncompleteFileScenario, OnlyALaterDescriptorOrATruncateClearsTheMark) {
   ASSERT_THAT(run_task(earlier_writer.write_text(0, std::string(95, 'c'))), is_ok());
   ASSERT_THAT(run_task(earlier_writer.file->close_file()), is_ok());
   EXPECT_EQ(get_lost_ranges(), "none");
-  commit_writes({{5, std::string(90, 'd')}});
+  commit_writes({{1, std::string(94, 'd')}});
   EXPECT_EQ(get_lost_ranges(), "none");
-  commit_writes({{4, "d"}});
+  commit_writes({{0, "d"}});
   simulator.run_for(1s);
   EXPECT_FALSE(describe_layout().attributes().is_incomplete());  // Without a call that checks.
 
@@ -376,8 +376,28 @@ TEST_F(IncompleteFileScenario, LaterCallCuresALostWriteOnlyIfItCoversIt) {
     }
     fail_over();
     if (is_report_late) expect_failed_close(writer);
-    EXPECT_EQ(get_lost_ranges(), is_covered ? "" : "300-301") << "variant " << variant;
+    // An overwrite before the report may have written back what it had read.
+    const char* covered_ranges = is_report_late && !is_truncate ? "none" : "";
+    EXPECT_EQ(get_lost_ranges(), is_covered ? covered_ranges : "300-301") << "variant " << variant;
   }
+}
+
+TEST_F(IncompleteFileScenario, TruncateCuresOnlyARefusedWriteThatBeganBeforeIt) {
+  Client& writer = add_client();
+  set_blocked_from_metadata_servers(writer.machine, true);
+  simulator.run_for(kLease + 2s);
+  client::File& file = writer.file->get_file();
+  const std::array pieces{client::WritePiece{0, "LATE"}};
+  auto blocked_write = start_task(file.write(pieces));
+  Client& rewriter = connect_client();
+  ASSERT_THAT(run_task(open_file(rewriter, pb::IOMODE_WRITE, /*truncates=*/true)), is_ok());
+  set_blocked_from_metadata_servers(writer.machine, false);
+  ASSERT_THAT(run_task(std::move(blocked_write)), fails_with(ErrorCode::kDataLost));
+  run_task(file.report_refused_write({0, 4}, /*ignores_errors=*/true, /*follows_loss=*/true));
+  EXPECT_EQ(get_lost_ranges(), "");
+  ASSERT_THAT(run_task(file.write(pieces)), fails_with(ErrorCode::kDataLost));
+  run_task(file.report_refused_write({0, 4}, /*ignores_errors=*/true, /*follows_loss=*/true));
+  EXPECT_EQ(get_lost_ranges(), "0-4");
 }
 
 TEST_F(IncompleteFileScenario, FillValuesBetweenTheDisconnectionAndALostWriteAreNoRewrite) {
