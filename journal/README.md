@@ -611,6 +611,7 @@ Fixed; an entry names any part that remains:
 - [Partial checkpoints were read below `require_complete`](bugs/partial-checkpoint-is-read.md)
 - [A marked file escaped through a link or a higher directory](bugs/marked-file-gets-a-new-name.md)
 - [The crash of a reader made the last good checkpoint unreadable](bugs/reader-crash-marks-checkpoint.md)
+- [A lost store read as the older bytes](bugs/lost-store-reads-as-older-bytes.md)
 - [A requeued job needed an operator](bugs/requeued-job-needs-operator.md)
 - [A revocation overtook the hold of a read, many times in a row](bugs/revocation-overtakes-hold.md)
 - [A damaged etcd database spread to all members](bugs/rejoin-spreads-etcd-damage.md)
