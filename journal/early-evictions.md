@@ -37,7 +37,7 @@ Journaling the grants would be exact, but adds records and a wait to each checkp
 ## Costs
 
 - After a failover with a dead client, the last half of a small quota or cluster is available after 120 s, where an eviction freed it after 10 s.
-- A silent client with more uncommitted bytes than half of a quota's room can exceed the quota when it returns.
+- A silent client with more uncommitted bytes than half of a quota's room gets `EDQUOT` when it returns, if others have used the rest. Without the failover they would have evicted it.
 - A permanent backlog of over 1.25 s postpones all evictions.
 - A repair or drain that needs a silent client's grant waits for `eviction_timeout`.
 
@@ -45,6 +45,7 @@ Journaling the grants would be exact, but adds records and a wait to each checkp
 
 - The first version let the oldest waiter of a reason ask every 5 ms. That alone saturated the simulated server, which takes 5 ms for each request.
 - The new timing made `WriteWaitsWhileTheLastInSyncReplicaLeavesAFullDisk` fail for one seed. It had found [two older bugs](bugs/enospc-while-leaving-full-disks.md).
+- A new tester, a model, found four regressions of the first version. Each absent requester was noticed only at the head of the queue, so 16 delayed a live one by 50 s. Lock attempts counted for each client, so a retry loop of new clients never evicted. A returning client took a quota of 100 MiB to 135. And an abandoned request stayed on the server, where later calls of its mount would have waited for it; it now fails without an effect.
 
 ## Tests
 

@@ -91,6 +91,10 @@ Status Sessions::check_channel(const Caller& caller) const {
 
 Status Sessions::check_caller(const Caller& caller) const {
   RETURN_IF_ERROR(check_channel(caller));
+  if (caller.is_abandoned) {
+    return make_error(ErrorCode::kInterrupted, "the program has left request {}",
+                      caller.request_id);
+  }
   if (term_.state.clients.at(caller.client_id).identity.is_expired()) {
     return make_expired_error(caller.client_id);
   }
@@ -159,10 +163,10 @@ std::optional<std::string> Sessions::describe_waiting_request(const Caller& call
     if (!caller.channel->is_open() || silence > kMaxCommandSilence) return std::nullopt;
     return fmt::format("{} from {}", caller.method_name, caller.channel->get_peer().address);
   }
-  if (!lease_timers_.is_renewing(caller.client_id) || !check_caller(caller) ||
-      sessions_.at(caller.client_id).abandoned_request_ids.contains(caller.request_id)) {
-    return std::nullopt;
-  }
+  if (!check_caller(caller)) return std::nullopt;
+  caller.is_abandoned =
+      sessions_.at(caller.client_id).abandoned_request_ids.contains(caller.request_id);
+  if (caller.is_abandoned || !lease_timers_.is_renewing(caller.client_id)) return std::nullopt;
   return fmt::format("{} of {}", caller.method_name,
                      describe_client(term_.state.clients.at(caller.client_id)));
 }

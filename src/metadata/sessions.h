@@ -21,6 +21,8 @@ struct Caller {
   std::optional<ClusterTime> deadline;  // See pb::RequestContext::caller_deadline.
   pb::CallOrigin origin;
   bool is_root_squashed = false;  // By the policy of its key, whichever its user.
+  // A conflict has found that its program has left. Later calls of that client may wait for it.
+  mutable bool is_abandoned = false;
 
   // True for the holder of a per-user key; see Confinement.
   [[nodiscard]] bool is_confined() const { return channel->get_peer().user_id.has_value(); }
@@ -44,10 +46,13 @@ struct ClientSession {
   absl::btree_map<uint64_t, std::optional<Error>> attempts;
 };
 
-// Returns a description of the request that waits for something of client `holder_id`, or nullopt
-// if none does now. Only such a request takes a lease or a layout away early. Empty for background
-// work.
-using Requester = std::function<std::optional<std::string>(ClientId holder_id)>;
+// Only a request that waits takes a lease or a layout away early. Empty for background work.
+struct Requester {
+  // Returns a description of the request that waits for something of client `holder_id`, or nullopt
+  // if none does now.
+  std::function<std::optional<std::string>(ClientId holder_id)> describe;
+  const Caller* caller = nullptr;  // Null unless it is a single request.
+};
 
 class Sessions {
  public:
@@ -81,7 +86,8 @@ class Sessions {
   [[nodiscard]] std::optional<std::string> describe_waiting_request(const Caller& caller) const;
   // `caller` must outlive the result.
   [[nodiscard]] Requester make_requester(const Caller& caller) const {
-    return [this, &caller](ClientId /*holder_id*/) { return describe_waiting_request(caller); };
+    return {[this, &caller](ClientId /*holder_id*/) { return describe_waiting_request(caller); },
+            &caller};
   }
   // For a request that is repeated while `holder_id` has what it needs. Ends the lease of a silent
   // holder once the attempts span one lease.

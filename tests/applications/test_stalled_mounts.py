@@ -9,7 +9,8 @@ from pathlib import Path
 import netCDF4
 import pytest
 
-from applications.interpreter import execute_line, execute_successfully, start_interpreter
+from applications.interpreter import (execute_line, execute_successfully, send_line,
+                                      start_interpreter)
 from applications.system_calls import open_descriptor, start_script
 from support.cluster import Cluster
 from support.mount import Mount
@@ -126,3 +127,24 @@ def test_lost_shared_lock_stops_no_write_to_other_files(start_cluster) -> None:
                              "os.rename('output', 'result')",
                              "subprocess.check_call(['mkdir', 'by_child'])")
     assert (other_path / "result").read_bytes() == b"data"
+
+
+@pytest.mark.parametrize("statement", [
+    pytest.param("os.ftruncate(descriptor, 0)", id="truncate"),
+    pytest.param("os.rename('file', 'renamed')", id="rename"),
+    pytest.param("os.pread(descriptor, 4, 0)", id="read", marks=pytest.mark.xfail(
+        reason="SYNCREAD has no request id, so a renewal cannot list it as abandoned"))])
+def test_killed_program_evicts_nobody(start_cluster, statement: str) -> None:
+    cluster = start_cluster(lease="8s", eviction_timeout="120s")
+    mount, other_path = cluster.mount(), cluster.mount().path
+    with (start_interpreter("file", cwd=mount.path) as writer,
+          start_interpreter("file", cwd=other_path) as requester):
+        execute_successfully(requester, "pass")
+        execute_successfully(writer, "os.write(descriptor, b'data')")
+        with pause_process(mount.process.pid):
+            send_line(requester, statement)
+            time.sleep(0.5)
+            requester.kill()
+            time.sleep(10)
+        execute_successfully(writer, "os.fsync(descriptor)")
+    assert (other_path / "file").read_bytes() == b"data"

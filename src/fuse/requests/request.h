@@ -96,6 +96,7 @@ class CallerCheck final : public Precondition {
   void finish_wait() {
     if (request_.may_precede_change) pass_origin_on();
   }
+  [[nodiscard]] bool is_abandoned() const override { return request_.is_abandoned(); }
   // True if an attempt was refused only because locks have been lost since admit_caller().
   [[nodiscard]] bool must_restart() const { return must_restart_; }
 

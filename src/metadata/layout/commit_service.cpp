@@ -78,6 +78,7 @@ Task<Result<pb::LayoutCommit::Reply>> CommitService::commit_layout(
     if (has_new_transaction(*layout, request)) {
       const File& file = term_.state.files.at(layout->file_id);
       CO_RETURN_IF_ERROR(check_transaction(*layout, file, request));
+      CO_RETURN_IF_ERROR(quota_grants_.check_commit(*layout, request));
       CO_ASSIGN_OR_RETURN(const auto batch_counts,
                           unpack_counts(request.batch_counts(), file.stripes.size()));
       const CommitChecker::Outcome outcome = checker_.check_stripes(file, request, batch_counts);

@@ -65,7 +65,7 @@ class ConflictQueue {
     // True if the acquired grant makes its layout the file's only writer.
     [[nodiscard]] bool confers_only_writer() const;
 
-    // True if the claim is background work, for which a holder has not complied within one lease.
+    // True if Recalls::wait_until_finished() has returned false.
     [[nodiscard]] bool has_given_up() const { return has_given_up_; }
     [[nodiscard]] uint64_t get_recalled_count() const { return recalled_count_; }
     [[nodiscard]] uint64_t get_revoked_count() const { return revoked_count_; }

@@ -396,12 +396,12 @@ Task<Status> LayoutService::grant_segment(const Caller& caller,
   ConflictQueue::Claim claim(
       conflict_queue_, request.is_optional() ? Requester() : sessions_.make_requester(caller));
   while (true) {
+    CO_RETURN_IF_ERROR(sessions_.check_caller(caller));
     if (claim.has_given_up()) {
       co_return make_error(ErrorCode::kWouldBlock,
                            "another client has not returned [{}, {}) within one lease",
                            required.offset, required.end);
     }
-    CO_RETURN_IF_ERROR(sessions_.check_caller(caller));
     CO_ASSIGN_OR_RETURN(const Layout* layout,
                         sessions_.get_own_layout(caller, request.layout_id()));
     if (is_writable && !layout->may_write) {

@@ -30,11 +30,9 @@ void LeaseTimers::record_renewal(ClientId client_id) {
   const int64_t ticket_duration = get_ticket_duration(term_);
   timers.silence_time = read_clock(silence_clock_) + ticket_duration;
   timers.end_time = now + term_.options.eviction_timeout.count();
-  if (!was_renewing) timers.first_renewal_time = now;
+  if (!was_renewing && timers.last_renewal_time) timers.first_renewal_time = now;
   timers.last_renewal_time = term_.get_time();
   timers.conflicting_request.clear();
-  absl::erase_if(timers.attempts_by_requester,
-                 [this](const auto& entry) { return have_ended(entry.second); });
 }
 
 void LeaseTimers::record_lease_end(ClientId client_id, Duration retention) {
@@ -78,7 +76,7 @@ bool LeaseTimers::record_attempt(Attempts& attempts, ClientId requester_id) cons
 }
 
 bool LeaseTimers::record_attempt(ClientId holder_id, ClientId requester_id) {
-  return record_attempt(timers_.at(holder_id).attempts_by_requester[requester_id], requester_id);
+  return record_attempt(timers_.at(holder_id).attempts, requester_id);
 }
 
 void LeaseTimers::end_lease_early(ClientId client_id, std::string request) {

@@ -46,7 +46,7 @@ class LeaseTimers {
   // Returns true once the attempts span one lease, in which `requester_id`, unless it is 0, has
   // missed no renewal. A single attempt never does.
   bool record_attempt(Attempts& attempts, ClientId requester_id) const;
-  // The same for the attempts of `requester_id` on what `holder_id` holds.
+  // The same for the attempts of any requesters on what `holder_id` holds.
   bool record_attempt(ClientId holder_id, ClientId requester_id);
   // `request` has waited one lease for the client. Ends its lease if its tickets have expired.
   void end_lease_early(ClientId client_id, std::string request);
@@ -68,10 +68,10 @@ class LeaseTimers {
   struct Timers {
     int64_t silence_time = 0;        // Of silence_clock_.
     int64_t end_time = 0;            // This and the next are of counted_clock_.
-    int64_t first_renewal_time = 0;  // Since the last missed one.
+    int64_t first_renewal_time = 0;  // Since the last missed one, if there is any.
     std::optional<ClusterTime> last_renewal_time;
     std::string conflicting_request;
-    absl::flat_hash_map<ClientId, Attempts> attempts_by_requester;
+    Attempts attempts;
   };
 
   [[nodiscard]] int64_t read_clock(const Clock& clock) const;

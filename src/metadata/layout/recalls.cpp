@@ -88,6 +88,8 @@ Task<bool> Recalls::wait_until_finished(std::vector<RecallPointer> recalls, Requ
   const auto wait = std::make_shared<RecallWait>(
       RecallWait{std::move(requester), std::move(on_absence), timers_.make_deadline()});
   for (const RecallPointer& recall : recalls) recall->waits.push_back(wait);
+  // Otherwise each absent requester in a queue would delay the next one by a check.
+  if (wait->on_absence && !recalls.empty()) check_presence(*wait, recalls.front()->client_id);
   for (const RecallPointer& recall : recalls) {
     while (!recall->is_finished) {
       if (wait->has_given_up) co_return false;
@@ -192,19 +194,25 @@ void Recalls::extend_deadlines(LayoutId layout_id) {
   for (const auto& recall : *running) recall->deadline = std::max(recall->deadline, deadline);
 }
 
+bool Recalls::check_presence(RecallWait& wait, ClientId holder_id) {
+  if (wait.has_given_up) return false;
+  if (!wait.requester.describe || wait.requester.describe(holder_id)) return true;
+  wait.deadline = timers_.make_deadline();
+  wait.has_given_up = wait.requester.caller != nullptr && wait.requester.caller->is_abandoned;
+  if (wait.on_absence) wait.on_absence();
+  return false;
+}
+
 std::shared_ptr<RecallWait> Recalls::update_waits(Recall& recall) {
   std::erase_if(recall.waits, [](const auto& wait) { return wait.expired(); });
   std::shared_ptr<RecallWait> first_wait;
   for (const auto& reference : recall.waits) {
     const std::shared_ptr<RecallWait> wait = reference.lock();
-    if (wait->has_given_up) {
-      finished_.notify_key(recall.layout_id);
-    } else if (wait->requester && !wait->requester(recall.client_id)) {
-      wait->deadline = timers_.make_deadline();
-      if (wait->on_absence) wait->on_absence();
-    } else if (!first_wait || wait->deadline < first_wait->deadline) {
+    if (check_presence(*wait, recall.client_id) &&
+        (!first_wait || wait->deadline < first_wait->deadline)) {
       first_wait = wait;
     }
+    if (wait->has_given_up) finished_.notify_key(recall.layout_id);
   }
   recall.deadline =
       std::max(recall.deadline, first_wait ? first_wait->deadline : timers_.make_deadline());
@@ -223,10 +231,10 @@ Task<> Recalls::enforce_deadline(std::shared_ptr<Recall> recall) {
     // As after a failover, the holder may still return what nobody waits for.
     if (recall->waits.empty()) co_return finish_recall(*recall);
     if (!wait || timers_.get_time_until(recall->deadline) >= 0s) continue;
-    if (!wait->requester) {
+    if (!wait->requester.describe) {
       wait->has_given_up = true;
       update_waits(*recall);
-    } else if (const auto request = wait->requester(recall->client_id)) {
+    } else if (const auto request = wait->requester.describe(recall->client_id)) {
       wait.reset();
       co_return co_await revoke_layout(*recall, *request);
     }

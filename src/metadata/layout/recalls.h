@@ -50,7 +50,8 @@ class Recalls {
   RecallPointer start_recall(const Layout& layout, const RecallScope& scope);
   // A layout is revoked once `requester` has waited one lease for it, in which its file had the
   // replicas for a commit and its holder reported no pending commit. If the holder is silent, its
-  // lease ends too. Background work gives up instead, and gets false.
+  // lease ends too. Background work gives up instead, and gets false. So does a request that its
+  // program has abandoned, for which Sessions::check_caller() then fails.
   Task<bool> wait_until_finished(std::vector<RecallPointer> recalls, Requester requester,
                                  std::function<void()> on_absence = {});
   // Precedes a truncate to 0, which ends only the unreported losses of earlier aborts. Flushes the
@@ -78,6 +79,8 @@ class Recalls {
   void finish_recall(Recall& recall);
   void finish_complied_recalls(LayoutId layout_id);
   void extend_deadlines_if_degraded(LayoutId layout_id);
+  // Returns true if `wait` goes on. Otherwise its lease starts anew.
+  bool check_presence(RecallWait& wait, ClientId holder_id);
   // Moves the deadline to that of the earliest wait, and returns that wait; null if none goes on.
   std::shared_ptr<RecallWait> update_waits(Recall& recall);
   Task<> enforce_deadline(std::shared_ptr<Recall> recall);

@@ -59,9 +59,9 @@ Task<> SyncReadService::run_rounds(FileId file_id) {
         }
       }
     }
-    co_await recalls_.wait_until_finished(std::move(flushes), [&](ClientId /*holder_id*/) {
-      return describe_waiting_reader(file_id, *round);
-    });
+    co_await recalls_.wait_until_finished(std::move(flushes), {[&](ClientId /*holder_id*/) {
+                                            return describe_waiting_reader(file_id, *round);
+                                          }});
     round->finished.notify_all();
   }
   next_rounds_.erase(file_id);

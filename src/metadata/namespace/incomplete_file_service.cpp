@@ -222,6 +222,7 @@ Task<Result<absl::btree_set<FileId>>> IncompleteFileService::check_source(const 
                                 : 0;
   const absl::btree_set<FileId> aborted_file_ids =
       co_await flush_writers(caller, file_ids, renamed_id);
+  CO_RETURN_IF_ERROR(sessions_.check_caller(caller));
   // A writer that did not answer the flush may still report lost writes.
   const auto is_refused = [&](FileId file_id) {
     const File* file = state.find_file(file_id);

@@ -126,6 +126,9 @@ QuotaGrants::LayoutQuota& QuotaGrants::set_grant(FileQuota& file, LayoutId layou
     account.presumed_bytes +=
         (is_presumed ? byte_count : 0) - (grant.is_presumed ? grant.byte_count : 0);
     account.layout_count += is_new ? 1 : 0;
+    account.has_granted_beside_silence |= !is_presumed && !grant.is_presumed && byte_count > 0 &&
+                                          account.presumed_bytes > 0 &&
+                                          grace_.get_unreclaimed_count() == 0;
     if (is_presumed) account.presumed_space.record_room(get_room_bytes(term_.state, key));
   }
   grant.byte_count = byte_count;
@@ -217,8 +220,12 @@ void QuotaGrants::process_reply(const pb::Connect::Request& request,
     const LayoutQuota* grant = file != nullptr ? find_value(file->layouts, layout_id) : nullptr;
     if (grant == nullptr || !grant->is_presumed) continue;
     const pb::ReclaimedSpace* reclaimed = reclaims[layout_id];
-    set_grant(*file, layout_id, reclaimed != nullptr ? reclaimed->quota_bytes() : 0)
-        .had_free_overwrites = reclaimed != nullptr && reclaimed->has_quota_bytes();
+    LayoutQuota& known =
+        set_grant(*file, layout_id, reclaimed != nullptr ? reclaimed->quota_bytes() : 0);
+    known.had_free_overwrites = reclaimed != nullptr && reclaimed->has_quota_bytes();
+    known.is_overcommitted = std::ranges::any_of(file->keys, [this](QuotaKey key) {
+      return accounts_.at(key).has_granted_beside_silence && has_excess_grants(key);
+    });
     if (reclaimed != nullptr && !reclaimed->has_quota_bytes())
       invalid_layout_ids_.insert(layout_id);
   }
@@ -274,6 +281,7 @@ Result<pb::GetSpace::Reply> QuotaGrants::try_get_space(const Caller& caller,
   ASSIGN_OR_RETURN(pb::GetSpace::Reply reply, space_.get_space(caller, request));
   if (!reply.has_grant()) return reply;
   if (!grant->is_complete && request.write_bytes() > 0) {
+    grant->is_overcommitted = false;
     set_grant(*file, layout->id, grant->byte_count + required_bytes).wait_start_time.reset();
     const uint64_t extra_bytes = choose_extra_bytes(file_id, reply.grant().amount(), true);
     set_grant(*file, layout->id, grant->byte_count + extra_bytes).is_complete = true;
@@ -364,6 +372,27 @@ uint64_t QuotaGrants::charge_commit(const Layout& layout,
   }
   return std::min(request.written_bytes(),
                   request.has_quota_bytes() ? request.quota_bytes() : grant->byte_count);
+}
+
+Status QuotaGrants::check_commit(const Layout& layout,
+                                 const pb::LayoutCommit::Request& request) const {
+  const FileQuota* quota = find_value(files_, layout.file_id);
+  const LayoutQuota* grant = quota != nullptr ? find_value(quota->layouts, layout.id) : nullptr;
+  if (grant == nullptr || !grant->is_overcommitted) return {};
+  const uint64_t byte_count =
+      compute_quota_requirement({0, request.end_offset()}, charge_commit(layout, request),
+                                get_allocated_end(*term_.state.find_file(layout.file_id)));
+  if (byte_count == 0) return {};
+  for (const QuotaKey key : quota->keys) {
+    uint64_t other_bytes = 0;
+    for (const FileId file_id : accounts_.at(key).file_ids) {
+      for (const auto& [layout_id, other] : files_.at(file_id).layouts) {
+        if (!other.is_presumed && !other.is_overcommitted) other_bytes += other.byte_count;
+      }
+    }
+    RETURN_IF_ERROR(check_quota(term_.state, key, {.byte_count = byte_count}, other_bytes));
+  }
+  return {};
 }
 
 uint64_t QuotaGrants::sum_uncommitted_bytes(const Account& account) const {

@@ -29,6 +29,9 @@ class QuotaGrants {
   // written bytes that may fill holes, which excludes the overwrites that needed no grant.
   [[nodiscard]] uint64_t charge_commit(const Layout& layout,
                                        const pb::LayoutCommit::Request& request) const;
+  // Fails if other writers were granted the room for the transaction while its client was silent.
+  [[nodiscard]] Status check_commit(const Layout& layout,
+                                    const pb::LayoutCommit::Request& request) const;
   // Call it after a change of the quota's limits. If they no longer cover its grants, these become
   // invalid, so that wait_for_recalls() waits for them.
   void invalidate_excess_grants(QuotaKey key);
@@ -53,6 +56,8 @@ class QuotaGrants {
     uint64_t transaction = 0;  // The last one that was committed at that time.
     bool is_complete = false;  // `byte_count` is the reply to that request or to OPEN.
     bool is_presumed = false;  // An estimate, until the client sends CONNECT.
+    // Its client has reclaimed more than was left. Until its next write call gets a grant.
+    bool is_overcommitted = false;
     bool had_free_overwrites = false;  // Any of its grants may have had an allocated_end.
     std::optional<ClusterTime> wait_start_time;
     LeaseTimers::Attempts attempts;  // Since then.
@@ -70,7 +75,8 @@ class QuotaGrants {
     uint64_t granted_bytes = 0;
     uint64_t presumed_bytes = 0;  // Part of granted_bytes.
     PresumedSpace presumed_space;
-    LeaseTimers::Attempts attempts;  // Of check_ungranted_room().
+    bool has_granted_beside_silence = false;  // While less than presumed_bytes may have been kept.
+    LeaseTimers::Attempts attempts;           // Of check_ungranted_room().
     size_t layout_count = 0;
     absl::btree_set<FileId> file_ids;
     CommitRound round;  // Replaces the grants by the bytes that the layouts have accepted.

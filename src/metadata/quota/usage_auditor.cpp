@@ -222,7 +222,7 @@ Task<> UsageAuditor::recall_writers(FileId file_id) {
     if (!conflict_queue_.get_recalls().is_renewing(holder_id)) return std::nullopt;
     return fmt::format("the quota of file {}", file_id);
   };
-  ConflictQueue::Claim claim(conflict_queue_, describe_request);
+  ConflictQueue::Claim claim(conflict_queue_, {describe_request});
   while (overdrawn_ids_.contains(file_id) && !co_await claim.try_acquire(access)) {
   }
 }

@@ -53,6 +53,7 @@ TEST_F(EarlyEvictionScenario, CallThatHasTimedOutEvictsNobody) {
   EXPECT_THAT(run_task(open_file(connect_client())), fails_with(ErrorCode::kTimeout));
   simulator.run_for(3 * kLease);
   expect_saved_write(holder);
+  EXPECT_EQ(get_status().layout_count(), 0);  // The OPEN has ended without an effect.
 }
 
 TEST_F(EarlyEvictionScenario, LaterRequesterWaitsItsOwnLease) {
@@ -79,6 +80,25 @@ TEST_F(EarlyEvictionScenario, LocksOfTheHolderEndBeforeTheRequestThatEvictsIt) {
   EXPECT_THAT(run_task(requester.file->get_file().set_lock(lock, /*wait=*/false, {})), is_ok());
 }
 
+TEST_F(EarlyEvictionScenario, LockAttemptsOfSuccessiveClientsCountAsOneWait) {
+  pb::FileLock lock;
+  lock.set_type(pb::LOCK_TYPE_EXCLUSIVE);
+  lock.set_is_flock(true);
+  const auto try_lock = [&](Client& client) {
+    const auto request = make_open_request(kPath, false);
+    auto file = run_task(client.machine.get_session()->open(request)).value();
+    return run_task(file->set_lock(lock, /*wait=*/false, {})) ? file : nullptr;
+  };
+  ASSERT_THAT(run_task(add_client().file->close_file()), is_ok());
+  Client& holder = connect_client();
+  const auto locked_file = try_lock(holder);
+  ASSERT_NE(locked_file, nullptr);
+  set_blocked_from_metadata_servers(holder.machine, true);
+  int attempt_count = 1;
+  for (; attempt_count < 20 && !try_lock(connect_client()); ++attempt_count) simulator.run_for(1s);
+  EXPECT_THAT(attempt_count, testing::AllOf(testing::Ge(11), testing::Le(13)));
+}
+
 TEST_F(EarlyEvictionScenario, ServerThatHearsNoClientEvictsNobody) {
   Client& holder = add_unreachable_holder();
   Client& requester = connect_client();
@@ -91,11 +111,15 @@ TEST_F(EarlyEvictionScenario, ServerThatHearsNoClientEvictsNobody) {
   EXPECT_THAT(run_task(std::move(open)), is_ok());
 }
 
-TEST_F(EarlyEvictionScenario, UnreachableRequesterDoesNotBlockTheNextOne) {
+TEST_F(EarlyEvictionScenario, UnreachableRequestersDoNotBlockTheNextOne) {
   add_unreachable_holder();
-  Client& first = connect_client();
-  auto exclusive_open = start_task(open_file(first, pb::IOMODE_WRITE, /*truncates=*/true), 1s);
-  set_blocked_from_metadata_servers(first.machine, true);
+  std::vector<Client*> requesters;
+  for (int count = 0; count < 16; ++count) {
+    requesters.push_back(&connect_client());
+    std::ignore =
+        start_task(open_file(*requesters.back(), pb::IOMODE_WRITE, /*truncates=*/true), 10ms);
+  }
+  for (Client* requester : requesters) set_blocked_from_metadata_servers(requester->machine, true);
   EXPECT_THAT(run_task(open_file(connect_client()), 2 * kLease), is_ok());
 }
 

@@ -136,6 +136,22 @@ TEST_F(ScarcityTest, SilentClientLeavesRoomInAQuotaAndKeepsItsPart) {
   expect_saved_files(files);
 }
 
+TEST_F(ScarcityTest, SilentClientDoesNotExceedAQuotaThatOthersHaveUsed) {
+  start_cluster(20 * kGiB);
+  set_quota(8 * kMiB);
+  ClientMachine& silent = connect_client();
+  const FilePointer silent_file = open_file(silent, "/silent");
+  ASSERT_THAT(simulator.run_task(write_bytes(silent_file, 0, 7 * kMiB)), is_ok());
+  silent.get_node().set_paused(true);
+  ClientMachine& other = connect_client();
+  fail_over();
+  const FilePointer file = open_file(other, "/other");
+  ASSERT_THAT(simulator.run_task(write_bytes(file, 0, 3 * kMiB), kLease + 3s), is_ok());
+  silent.get_node().set_paused(false);
+  EXPECT_THAT(simulator.run_task(silent_file->close()), fails_with(ErrorCode::kQuotaExceeded));
+  expect_saved_files({file});
+}
+
 TEST_F(ScarcityTest, DrainEvictsNoHolderOfAGrant) {
   start_cluster(32 * kMiB);
   const FilePointer file = open_file(connect_client(), "/old");

@@ -221,7 +221,14 @@ TEST_F(WriteTest, RecallExpeditesNoReservationOfAnotherLayout) {
   auto recall = metadata.send_recall(recalled.layout_id, kWholeFile);
   simulator.run_for(100ms);
   const auto requests = get_server(1).get_requests<pb::Reserve>();
-  EXPECT_EQ(std::ranges::count_if(requests, &pb::Reserve::Request::is_urgent), recalled_count);
+  std::set<uint64_t> recalled_ids;
+  std::set<uint64_t> urgent_ids;
+  for (size_t index = 0; index < requests.size(); ++index) {
+    if (index < recalled_count) recalled_ids.insert(requests[index].reservation_id());
+    if (requests[index].is_urgent()) urgent_ids.insert(requests[index].reservation_id());
+  }
+  EXPECT_THAT(urgent_ids, testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(urgent_ids, recalled_ids);
 }
 
 TEST_F(WriteTest, LargeBatchWaitsForItsReservationAndReleasesItIfAbandoned) {
