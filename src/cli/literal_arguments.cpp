@@ -43,12 +43,13 @@ std::vector<std::string> add_value_prefixes(const CLI::App* command,
   bool have_options_ended = false;
   bool expects_value = false;
   for (std::string argument : arguments) {
-    if (std::exchange(expects_value, false) || have_options_ended) {
-      argument.insert(0, kValuePrefix);
-    } else if (argument == "--") {
+    const bool is_value = std::exchange(expects_value, false) || have_options_ended;
+    if (!is_value && argument == "--") {
       have_options_ended = true;
       continue;
-    } else if (argument.size() > 1 && argument.starts_with('-')) {
+    }
+    const CLI::App* subcommand = is_value ? nullptr : find_subcommand(*command, argument);
+    if (!is_value && argument.size() > 1 && argument.starts_with('-')) {
       const size_t name_length = argument.starts_with("--") ? argument.find('=') : argument.npos;
       const CLI::Option* option = command->get_option_no_throw(argument.substr(0, name_length));
       if (option != nullptr && name_length == argument.npos) {
@@ -56,7 +57,7 @@ std::vector<std::string> add_value_prefixes(const CLI::App* command,
       } else if (option != nullptr && option->get_items_expected_max() > 0) {
         argument.insert(name_length + 1, kValuePrefix);
       }
-    } else if (const CLI::App* subcommand = find_subcommand(*command, argument)) {
+    } else if (subcommand != nullptr) {
       command = subcommand;
     } else {
       argument.insert(0, kValuePrefix);
