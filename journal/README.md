@@ -260,6 +260,7 @@ Fixed; an entry names any part that remains:
 - [Commands and the library bypassed access checks](bugs/commands-bypass-access-checks.md)
 - [A server whose link dropped large packets blocked every write to it](bugs/large-packets-dropped.md)
 - [A restart beside a mirror that its peers could not reach blocked commits](bugs/unreachable-copy-source.md)
+- [Copies between data servers deadlocked on the limit of open logs](bugs/copies-deadlock-on-open-logs.md)
 - [`status` and `fsck` reported health without evidence](bugs/status-hides-faults.md)
 - [A replaced data server took its name back at a failover](bugs/replaced-server-takes-name.md)
 - [`get` and `put` filled the holes of a file that had been overwritten](bugs/copies-fill-holes.md)

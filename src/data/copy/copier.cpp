@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "data/copy/local_repair.h"
+#include "data/copy/open_log_allowance.h"
 #include "data/replica/compaction.h"
 #include "data/replica/data_verification.h"
 #include "data/replica/reclaimer.h"
@@ -194,6 +195,7 @@ Task<> Copier::run_job(ReplicaKey key, size_t& running_count) {
 
 Task<Status> Copier::run_round(Replica& replica, Job& job) {
   CO_ASSIGN_OR_RETURN(const StorePointer store, co_await replica.load_store());
+  const OpenLogAllowance allowance = add_open_log_allowance(server_.replicas.get_context());
   if (std::exchange(job.staged_store, store).lock() != store) {
     job.staged = store->take_unreferenced_extents();
     job.has_freed_segments = false;

@@ -102,8 +102,11 @@ CopySource::Outcome<pb::OpenCopy> CopySource::handle_open_copy(rpc::Call<pb::Ope
   const Assignment& assignment = replica->get_assignment();
   reply.set_is_incomplete(replica->is_incomplete() || assignment.state == pb::REPLICA_RETIRED ||
                           assignment.epoch < request.epoch());
-  Session session{
-      .disk = source.disk, .store = store, .index = image.index, .channel = call.channel};
+  Session session{.disk = source.disk,
+                  .store = store,
+                  .allowance = add_open_log_allowance(source.disk->get_replicas().get_context()),
+                  .index = image.index,
+                  .channel = call.channel};
   for (const auto& [id, batch] : image.state.get_uncommitted_batches()) {
     // A shard's descriptor and its other rows are still of use.
     if (batch->payload->fragment || store->is_intact(*batch->payload)) {

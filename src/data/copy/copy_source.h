@@ -2,6 +2,7 @@
 #pragma once
 
 #include "data/copy/decode_service.h"
+#include "data/copy/open_log_allowance.h"
 #include "data/copy/peer.pb.h"
 #include "data/replica/fragment_io.h"
 #include "data/service/disk_router.h"
@@ -19,6 +20,7 @@ class CopySource {
   struct Session {
     DiskPointer disk;
     StorePointer store;
+    OpenLogAllowance allowance;  // Refers to `disk`.
     std::vector<BatchPointer> batches;
     std::shared_ptr<const ExtentIndex> index;
     FragmentPayloads fragments;  // Empty for a mirror.

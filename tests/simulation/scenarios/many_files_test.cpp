@@ -1,5 +1,7 @@
 // More files than a data server can keep loaded, and the kill of a job that has them open.
 #include "common/task_group.h"
+#include "protocol/system_attributes.h"
+#include "simulation/cluster/recovery_checks.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace leasefs::simulation {
@@ -13,15 +15,19 @@ class ManyFilesTest : public testing::Test {
   static constexpr uint32_t kStripeCount = 40;
   static constexpr uint32_t kStripeUnit = 256;
 
+  explicit ManyFilesTest(size_t data_server_count = 2, uint64_t open_log_count = kOpenLogCount)
+      : cluster(simulator, make_options(data_server_count, open_log_count)) {}
+
   void SetUp() override { ASSERT_THAT(cluster.wait_until_healthy(30s), is_ok()); }
   void TearDown() override {
     EXPECT_THAT(cluster.get_report().get_violations(), testing::IsEmpty());
   }
 
-  ClusterOptions make_options() {
-    simulator.set_size_limit("open_logs", kOpenLogCount);
-    ClusterOptions options{.data_server_count = 2};
+  ClusterOptions make_options(size_t data_server_count, uint64_t open_log_count) {
+    simulator.set_size_limit("open_logs", open_log_count);
+    ClusterOptions options{.data_server_count = data_server_count};
     options.metadata.eviction_timeout = options.metadata.lease;
+    options.metadata.allows_erasure_coding = true;
     return options;
   }
 
@@ -77,7 +83,7 @@ class ManyFilesTest : public testing::Test {
   }
 
   Simulator simulator{1};
-  Cluster cluster{simulator, make_options()};
+  Cluster cluster;
 };
 
 TEST_F(ManyFilesTest, RecordsOnAFullDiskBlockNoReadAndAreStoredLater) {
@@ -125,6 +131,26 @@ TEST_F(ManyFilesTest, KilledJobCreatesNoReplica) {
   const auto layout = simulator.run_task(cluster.call_as_operator<pb::DescribeLayout>(request));
   ASSERT_THAT(layout, is_ok());
   EXPECT_THAT(layout->view().stripe_versions(), testing::ElementsAre(2, 1));
+  expect_readable_files();
+}
+
+// Each server runs as many copies as it has open logs, and is a source for the other servers.
+class ManyCopiesTest : public ManyFilesTest {
+ protected:
+  ManyCopiesTest() : ManyFilesTest(/*data_server_count=*/5, /*open_log_count=*/4) {}
+};
+
+TEST_F(ManyCopiesTest, CopiesBetweenServersDoNotDeadlockOnOpenLogs) {
+  ClientMachine& machine = connect_client();
+  pb::SetExtendedAttribute::Request request;
+  *request.mutable_location() = client::make_location("/");
+  request.set_name(kStripingAttribute);
+  request.set_value("erasure_coding=2+2");
+  ASSERT_THAT(simulator.run_task(machine.get_session()->call(request)), is_ok());
+  for (const FilePointer& file : write_files(machine)) {
+    ASSERT_THAT(simulator.run_task(file->close()), is_ok());
+  }
+  ASSERT_THAT(drain_server(cluster, *cluster.get_data_machines().front()), is_ok());
   expect_readable_files();
 }
 
