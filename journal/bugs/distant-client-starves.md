@@ -6,6 +6,6 @@
 A revocation blocked new directory leases for one second, whether or not the refused change had returned by then.
 
 **Fix.** An attempt that sees three epochs takes a hold of up to 2 s, which delays the appender's commit. Fences that spare READs would cost the appenders nothing, but change the data servers' admission; that was not tried.
-The inodes of a refused change are not leased until it is admitted, or for one lease.
+The inodes of a refused change are not leased until a second after it is admitted, or for one lease. That also ends the hang of a write to a polled, running program, whose `ETXTBSY` needs 2 s without a refusal.
 
 **Tests.** `StarvationScenario.*`.

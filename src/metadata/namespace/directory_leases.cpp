@@ -120,10 +120,12 @@ Status DirectoryLeases::check_changes(std::initializer_list<const Inode*> inodes
   const auto record_outcome = [&](std::initializer_list<const Inode*> changed, Scope scope) {
     for (const Inode* inode : changed) {
       if (inode == nullptr) continue;
-      if (leased_id == 0) {
-        pending_changes_.erase({inode->get_id(), scope});
-      } else {
-        pending_changes_[{inode->get_id(), scope}] = term_.runtime.get_time() + term_.options.lease;
+      const std::pair key(inode->get_id(), scope);
+      if (leased_id != 0) {
+        pending_changes_[key] = term_.runtime.get_time() + term_.options.lease;
+      } else if (LocalTime* end_time = find_value(pending_changes_, key)) {
+        // The request may wait for something else, and then repeat the call.
+        *end_time = term_.runtime.get_time() + kMinUnchangedDuration;
       }
     }
   };

@@ -36,8 +36,8 @@ class DirectoryLeases {
 
   // Call it, without a later suspension, before a change of the attributes or names of `inodes`, or
   // of the entries of `directories`. Null pointers are skipped. While a lease covers one of them,
-  // starts the revocations and fails with kRetryLater. None of them is then leased again until the
-  // call succeeds, or for one lease.
+  // starts the revocations and fails with kRetryLater. None of them is then leased again for one
+  // lease, or until kMinUnchangedDuration after the last successful call.
   Status check_changes(std::initializer_list<const Inode*> inodes,
                        std::initializer_list<const Inode*> directories);
   Status check_change(const Inode& inode) { return check_changes({&inode}, {}); }

@@ -73,5 +73,22 @@ TEST_F(StarvationScenario, PollsOfANameDoNotStarveADistantRename) {
   EXPECT_THAT(run_task(renamer.machine.get_session()->call(request), 2 * kLease), is_ok());
 }
 
+TEST_F(StarvationScenario, PollsOfARunningProgramDoNotKeepItsWriterWaiting) {
+  write_file("directory/file", "program");
+  pb::SetAttributes::Request change;
+  change.mutable_location()->set_path("directory/file");
+  change.set_mode(0755);
+  ASSERT_THAT(run_task(writer->call(change)), is_ok());
+  cluster.get_session_options().caches_names = true;
+  ClientMachine& poller = connect_client().machine;
+  pb::Open::Request execution = make_open_request("directory/file", false);
+  execution.set_execute(true);
+  const FilePointer program = run_task(poller.get_session()->open(execution)).value();
+  poller.spawn_task(poll_name(poller));
+  simulator.run_for(3s);
+  EXPECT_THAT(run_task(writer->open(make_open_request("directory/file", true)), kLease),
+              fails_with(ErrorCode::kTextBusy));
+}
+
 }  // namespace
 }  // namespace leasefs::simulation
