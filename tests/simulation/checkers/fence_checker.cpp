@@ -18,6 +18,9 @@ namespace {
 // No client reaches this transaction number.
 constexpr uint64_t kFirstReplayTransaction = 1'000'000'000;
 constexpr double kExpiredReplayProbability = 0.02;
+// Every grant conflicts with many earlier tickets, so replays grow with the square of the grants.
+// After this many, a ticket is not replayed for a range within one that was revoked before.
+constexpr uint64_t kMaxUnfilteredReplayCount = 20'000;
 
 ByteRange get_range(const Extent& extent) {
   return {extent.offset, extent.offset + extent.length};
@@ -186,15 +189,18 @@ void FenceChecker::record_recall(const ObservedCall& call, const pb::Recall::Req
 
 void FenceChecker::revoke_ticket(IssuedTicket& ticket, ByteRange range, pb::Iomode iomode,
                                  const char* cause) {
-  const auto is_same = [&](const Revocation& earlier) {
-    return earlier.range == range && earlier.iomode <= iomode;
+  // check_admission() reports any I/O that a redundant revocation forbids under the earlier one.
+  const auto makes_redundant = [&](const Revocation& earlier) {
+    return earlier.iomode <= iomode && earlier.range.intersect(range) == range &&
+           (earlier.range == range || replay_count_ >= kMaxUnfilteredReplayCount);
   };
-  if (range.is_empty() || std::ranges::any_of(ticket.revocations, is_same)) return;
+  if (range.is_empty() || std::ranges::any_of(ticket.revocations, makes_redundant)) return;
   ticket.revocations.push_back({range, iomode, simulator_.get_time(), cause});
   for (const auto& segment : ticket.segments.get_segments()) {
     const ByteRange overlap = segment.range.intersect(range);
     if (overlap.is_empty() || segment.iomode < iomode) continue;
     // A later replay reaches data servers that have restarted, or that follow a new term.
+    ++replay_count_;
     Random& random = simulator_.get_random();
     const Duration delay = random.draw_boolean() ? 0s : random.draw_duration({0s, options_.lease});
     node_.schedule_timer(

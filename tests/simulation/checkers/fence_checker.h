@@ -85,6 +85,7 @@ class FenceChecker {
   Report& report_;
   Options options_;
   SimulatedTime clock_restart_time_{};  // The end of the last record_clock_stop().
+  uint64_t replay_count_ = 0;
   std::map<std::string, IssuedTicket> tickets_;
   std::deque<IssuedTicket*> unexpired_tickets_;  // In issue order.
   std::map<LayoutId, LayoutState> layouts_;

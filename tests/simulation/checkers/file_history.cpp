@@ -239,6 +239,9 @@ void FileHistory::check_piece(const Observation& observation, const Observation:
   const ByteRange range = get_range(piece).intersect({0, observation.min_size});
   if (range.is_empty()) return;
   const Mutations overlapping = select_overlapping(started, range);
+  // The latest come first, because one of them overrides nearly every earlier mutation.
+  Mutations required_in_range = select_overlapping(required, range);
+  std::ranges::reverse(required_in_range);
   // The same mutations cover all bytes between two adjacent boundaries.
   std::set<uint64_t> boundaries{range.offset, range.end};
   for (const Mutation* mutation : overlapping) {
@@ -247,7 +250,7 @@ void FileHistory::check_piece(const Observation& observation, const Observation:
   }
   for (auto position = boundaries.begin(); *position != range.end; ++position) {
     const ByteRange part{*position, *std::next(position)};
-    const Mutations overriding = select_overlapping(required, part);
+    const Mutations overriding = select_overlapping(required_in_range, part);
     Mutations allowed = select_overlapping(overlapping, part);
     const bool is_marked = observation.call.end < acceptance_time_ &&
                            has_marked_write(allowed, observation.call.handle_id);
