@@ -190,37 +190,49 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 [deletion-evidence](deletion-evidence.md) lists the places that delete data, [test-changes](test-changes.md) has the review of changed tests, and
 [fix-costs](fix-costs.md) the measured costs. [thread-sanitizer](thread-sanitizer.md) says what ran under that tool. [reviews](reviews/README.md) has the testers' reports.
 
-Open:
+Open, worst first; for a bug that is partly fixed, the line names what remains:
 
-- [A library read beside a truncate changes bytes beyond its count (open)](bugs/read-changes-bytes-beyond-count.md)
-- [The aborts of several clients share the limit of 128 ranges (open)](bugs/aborts-share-range-limit.md)
-- [Clock queries nearly triple the latency of small reads during a checkpoint (open)](bugs/clock-query-read-latency.md)
-- [A cold start hung if one etcd member had data from before a restore](bugs/cold-start-with-foreign-member.md)
-- [A count record on a late replica still marks a changed or open file (open)](bugs/count-record-still-marks-file.md)
-- [A deposed metadata server's stopped clock validated expired tickets](bugs/deposed-clock-source.md)
-- [`df` shows half as much again as fits with one mirror and unequal disk counts (superseded)](bugs/df-with-unequal-disk-counts.md)
-- [A drain that did not fit its rack filled the rack (open)](bugs/drain-ignores-failure-domains.md)
-- [With one etcd machine dead, a restart of a second member stops the cluster (specified)](bugs/etcd-restart-with-dead-member.md)
-- [HDF5 deadlocks if a write fails during its close (open)](bugs/hdf5-close-deadlock.md)
-- [A large collective HDF5 write that exceeds a quota deadlocks (open)](bugs/hdf5-quota-deadlock.md)
-- [A server with a hung disk could not be restarted (open)](bugs/hung-disk-blocks-restart.md)
-- [The idle descriptor of a crashed mount blocks the rename of a complete file (open)](bugs/idle-handle-blocks-rename.md)
-- [A client without most data servers, and a long read under commits, time out (open)](bugs/isolated-client-and-long-reads.md)
-- [Large write calls get `ENOSPC` early on many small disks (open)](bugs/large-writes-on-many-disks.md)
-- [Writes at a memory limit aborted the program](bugs/library-at-memory-limit.md)
-- [Three cases that space grants do not cover (open)](bugs/limits-of-space-grants.md)
-- [A modified client passes a byte quota (superseded)](bugs/modified-client-passes-quota.md)
-- [An ompio read after `umount -f` succeeds without data](bugs/ompio-forced-unmount.md)
-- [A data server without a running peer clock accepts an expired ticket (specified)](bugs/peer-clock-limits.md)
-- [The replacement of a hung disk was not used](bugs/replacement-of-hung-disk-unused.md)
-- [After a restart, a reassigned copy can return to its full disk and stall](bugs/restart-during-reassigned-copy.md)
-- [A node acts on a stopped clock until its next message (fixed, with limits)](bugs/stopped-clocks.md)
-- [syncfs commits nothing (open)](bugs/syncfs.md)
-- [A truncate directly after a writer's power loss does not end its loss (open)](bugs/truncate-before-missed-renewal.md)
-- [A write stalls if two data servers have slow links](bugs/two-slow-servers.md)
-- [A rewrite may end before the unannounced writes of a crashed client (open)](bugs/unannounced-growth.md)
-- [The deleting user needs `--to` for another user's tree from before an upgrade (superseded)](bugs/undelete-of-old-shared-tree.md)
-- [A write-back saves one extent per run of changed bytes](bugs/write-back-omits-unchanged-bytes.md)
+- [A rewrite may end before the unannounced writes of a crashed client](bugs/unannounced-growth.md)
+- [A silent client's blocked write, or a call behind a directory's lock, damages the requeued job's file](bugs/late-call-damages-requeued-job.md)
+- [io_uring, aio and foreign `O_DIRECT` reads into a mapping lose pages](bugs/read-into-mapping.md)
+- [A `stat` from another PID namespace lets a rename succeed on several machines](bugs/rename-with-several-winners.md)
+- [An Open MPI program without `mpirun` ignores the error of lost bytes](bugs/mpi-program-without-mpirun.md)
+- [A mount at another path does not know the holders of lost locks](bugs/restart-forgets-lost-locks.md)
+- [A running program is not told of a write that a restore recovers](bugs/program-change-detection.md)
+- [One user's rate limit fails the stores and delays the unlocks of others](bugs/rate-limit-fills-background-queue.md)
+- [The first mapped page gives `EIO` beside a `stat` and another machine's extension](bugs/size-reply-zeroes-mapped-page.md)
+- [Three cases that space grants do not cover](bugs/limits-of-space-grants.md)
+- [The read of a killed program evicts a silent writer](bugs/eviction-without-a-waiting-request.md)
+- [A client without most data servers, and a long read under commits, time out](bugs/isolated-client-and-long-reads.md)
+- [A deferred OPEN that the server refuses still confirms the revocation](bugs/deferred-open-loses-file.md)
+- [A library read beside a truncate changes bytes beyond its count](bugs/read-changes-bytes-beyond-count.md)
+- [Many stalled batches stop a mount's writes, and suspended readers delay their job](bugs/waiting-calls-hold-client-limits.md)
+- [A library buffer that maps the same file can deadlock before Linux 6.11 or above 256 MiB](bugs/mapped-buffer-deadlock.md)
+- [A mount's commit waits if its target's bytes are free but granted](bugs/commit-waits-for-small-target.md)
+- [A truncate directly after a writer's power loss does not end its loss](bugs/truncate-before-missed-renewal.md)
+- [A whole file stays marked after a rollback or a mapped rewrite, or with padding](bugs/requeued-job-needs-operator.md)
+- [`status` hides a server that only its peers cannot reach](bugs/unreachable-copy-source.md)
+- [A replaced data server takes the name while its replacement is down](bugs/replaced-server-takes-name.md)
+- [A brief slowdown or a network outage moves the replicas of healthy servers](bugs/early-slowdown-moves-replicas.md)
+- [`EMFILE` for over 10 s fails a replica](bugs/disk-faults-misjudged.md)
+- [Commits and repairs bypass the admission check of the metadata](bugs/unadmitted-metadata-growth.md)
+- [A killed server with a hung disk keeps its ports](bugs/hung-disk-blocks-restart.md)
+- [A drain that does not fit several failure domains copies a part](bugs/drain-ignores-failure-domains.md)
+- [`df` shows less than fits](bugs/df-has-no-margin.md)
+- [Large write calls get `ENOSPC` early on many small disks](bugs/large-writes-on-many-disks.md)
+- [A quota of user 0 refuses the migration of another user's file](bugs/root-quota-refuses-migration.md)
+- [A copy with a version or a batch stays on a full disk](bugs/copies-ignore-replacement-disk.md)
+
+Specified, and not fixed:
+
+- [The idle descriptor of a crashed mount blocks the rename of a complete file](bugs/idle-handle-blocks-rename.md)
+- [HDF5 deadlocks if a write fails during its close](bugs/hdf5-close-deadlock.md)
+- [A large collective HDF5 write that exceeds a quota deadlocks](bugs/hdf5-quota-deadlock.md)
+- [syncfs commits nothing](bugs/syncfs.md)
+- [Clock queries nearly triple the latency of small reads during a checkpoint](bugs/clock-query-read-latency.md)
+- [With one etcd machine dead, a restart of a second member stops the cluster](bugs/etcd-restart-with-dead-member.md)
+- [A data server without a running peer clock accepts an expired ticket](bugs/peer-clock-limits.md)
+- [A lost lock failed readers that had never locked (specified on mounts)](bugs/lost-lock-fails-other-readers.md)
 
 Fixed; an entry names any part that remains:
 
@@ -261,6 +273,7 @@ Fixed; an entry names any part that remains:
 - [A server whose link dropped large packets blocked every write to it](bugs/large-packets-dropped.md)
 - [A restart beside a mirror that its peers could not reach blocked commits](bugs/unreachable-copy-source.md)
 - [Copies between data servers deadlocked on the limit of open logs](bugs/copies-deadlock-on-open-logs.md)
+- [A seed with many small writes approached the simulator's limit of CPU time](bugs/checkers-grow-quadratically.md)
 - [`status` and `fsck` reported health without evidence](bugs/status-hides-faults.md)
 - [A replaced data server took its name back at a failover](bugs/replaced-server-takes-name.md)
 - [`get` and `put` filled the holes of a file that had been overwritten](bugs/copies-fill-holes.md)
@@ -270,6 +283,21 @@ Fixed; an entry names any part that remains:
 - [`chmod -R` on a full cluster stopped all reads](bugs/records-on-full-disk-block-reads.md)
 - [Trash entries, moved stripes and locks filled etcd, and no metadata server started](bugs/unadmitted-metadata-growth.md)
 - [Directory pages, deep trees and many locks stopped the metadata server's thread](bugs/unbounded-metadata-steps.md)
+- [The aborts of several clients share the limit of 128 ranges (superseded)](bugs/aborts-share-range-limit.md)
+- [A cold start hung if one etcd member had data from before a restore](bugs/cold-start-with-foreign-member.md)
+- [A count record on a late replica still marks a changed or open file (superseded)](bugs/count-record-still-marks-file.md)
+- [A deposed metadata server's stopped clock validated expired tickets](bugs/deposed-clock-source.md)
+- [`df` shows half as much again as fits with one mirror and unequal disk counts (superseded)](bugs/df-with-unequal-disk-counts.md)
+- [Writes at a memory limit aborted the program](bugs/library-at-memory-limit.md)
+- [A modified client passes a byte quota (superseded)](bugs/modified-client-passes-quota.md)
+- [An ompio read after `umount -f` succeeds without data](bugs/ompio-forced-unmount.md)
+- [The replacement of a hung disk was not used](bugs/replacement-of-hung-disk-unused.md)
+- [After a restart, a reassigned copy can return to its full disk and stall](bugs/restart-during-reassigned-copy.md)
+- [A node acts on a stopped clock until its next message (fixed, with limits)](bugs/stopped-clocks.md)
+- [A write stalls if two data servers have slow links](bugs/two-slow-servers.md)
+- [The deleting user needs `--to` for another user's tree from before an upgrade (superseded)](bugs/undelete-of-old-shared-tree.md)
+- [A write-back saves one extent per run of changed bytes](bugs/write-back-omits-unchanged-bytes.md)
+- [An open after a completed rename got the previous file](bugs/kernel-name-timeouts.md)
 - [An abandoned copy blocked writes for a minute](bugs/abandoned-copy-session.md)
 - [An append after a timed-out `ftruncate` left a gap of zeros](bugs/append-after-late-truncate.md)
 - [`RWF_APPEND` overwrote a record or left a gap](bugs/append-at-cached-size.md)
@@ -395,7 +423,6 @@ Fixed; an entry names any part that remains:
 - [A lock broke the file lease of its own caller](bugs/lock-breaks-file-lease.md)
 - [A lock outlived its process after an outage](bugs/lock-outlives-process.md)
 - [A waiting `flock` returned errno 512](bugs/lock-wait-errno-512.md)
-- [A lost lock failed readers that had never locked (open on mounts)](bugs/lost-lock-fails-other-readers.md)
 - [A lost overwrite read as the older bytes](bugs/lost-overwrite.md)
 - [Strided patterns evicted lost writes with exact stamps](bugs/lost-pattern-stamps.md)
 - [Stores that were lost with a lock marked nothing](bugs/lost-stores-under-lock.md)

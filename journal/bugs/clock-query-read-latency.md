@@ -1,4 +1,4 @@
-# Clock queries nearly triple the latency of small reads during a checkpoint (open)
+# Clock queries nearly triple the latency of small reads during a checkpoint (specified)
 
 **Found by.** An independent tester, a model.
 
@@ -8,3 +8,5 @@ The checkpoint takes 8.2 to 8.3 s with both. No promise is broken.
 **Cause.** Inferred from the code, not bisected: since 43ef7e9 each READ waits for a READCLOCKS round trip, which passes the queues in front of the peer and of the data server itself.
 
 **Test.** None, because it is a timing. It was measured with `io_latency.py saturated` of [clocks](../reviews/clocks.md).
+
+**Since specified.** Only a server without a [trusted clock](../trusted-clocks.md) makes the query.

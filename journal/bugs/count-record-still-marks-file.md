@@ -1,4 +1,4 @@
-# A count record on a late replica still marks a changed or open file (open)
+# A count record on a late replica still marks a changed or open file (superseded)
 
 Found by an independent tester, a model. Both cases are gaps in 5d00ddf, and remain from the regression of 5294ec4.
 
@@ -18,3 +18,5 @@ whether the late replica's further records are commits. A guess could hide a los
 
 **Tests.** `test_late_replica_without_later_data_does_not_mark_an_open_file`, `test_late_replica_with_a_later_commit_marks_an_open_file`.
 Expected to fail: `test_late_replica_with_only_reported_commits_does_not_mark_the_file`
+
+**Superseded.** [restore-decides-once](../restore-decides-once.md) removed the adoption of late replicas and these tests.

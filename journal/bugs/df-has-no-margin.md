@@ -18,3 +18,5 @@
 
 **Tests.** `test_available_space_of_equal_servers_fits_into_one_file` and `test_available_space_of_an_empty_cluster_fits`.
 `test_wide_file_gets_the_available_space` had required `df` to show over 240 MiB where 237 MiB fit. It now requires over 230 MiB, and still writes 240 MiB to its wide file.
+
+**Still open.** On unequal disks it shows up to 70% less; see [capacity-model](../capacity-model.md).

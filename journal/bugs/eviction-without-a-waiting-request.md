@@ -7,3 +7,5 @@
 **Fix.** Only a [`Requester`](../early-evictions.md) that still waits ends anything early, and the log names it.
 
 **Tests.** `EarlyEvictionScenario.*`, `ScarcityTest.DrainEvictsNoHolderOfAGrant`, `ScarcityTest.LowerQuotaEvictsNobody` and `test_stalled_mounts.py`.
+
+**Still open.** A read on a writable descriptor evicts a silent writer even if its program has been killed meanwhile: `test_killed_program_evicts_nobody[read]`.

@@ -6,3 +6,5 @@ checkpoint. A blocked `pwrite` changed a checkpoint that had been verified. Ever
 The mount repeated its waiting calls under a new lease, and a descriptor without lost writes continued. Such calls now [fail after another client's change](../late-calls.md).
 
 Tests: `RandomLateCallScenario`, `LateCallScenario`, `test_late_calls.py`.
+
+Still open: a silent client that was not evicted makes its blocked write, and a call that waits for a directory's lock in the kernel throughout the partition counts as new. See [what remains](../late-calls.md#what-remains).

@@ -1,4 +1,4 @@
-# syncfs commits nothing (open)
+# syncfs commits nothing (specified)
 
 The manual describes it, and an independent tester, a model, showed it: `syncfs` returns 0, the mount crashes, and the file is empty.
 
@@ -11,3 +11,5 @@ The manual describes it, and an independent tester, a model, showed it: `syncfs`
 | Commit each write before it returns | It would make every write as slow as `O_SYNC`, which a program can ask for. |
 
 The commit by age follows within a second of the last write. Test, expected to fail: `test_syncfs_commits_the_writes`.
+
+**Since specified.** `test_syncfs_commits_only_if_the_kernel_passes_it` has replaced that test.

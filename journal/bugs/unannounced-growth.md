@@ -5,4 +5,4 @@
 - **Cause.** The metadata server knows only the announced writes; those under a stamp lease are unannounced too. The rewrite equals that of a requeued job with a smaller output.
 - **Not built.** A notice in every transaction doubles the metadata requests of a program that syncs each write, and still misses the later writes of a transaction.
   A notice for each write costs a round trip per write. Refusing every rewrite in place fails the first checkpoint of each requeued MPI-IO job.
-- **Test.** `test_rewrite_must_exceed_a_header_of_several_commits` with 9 commits, expected to fail.
+- **Test.** `test_rewrite_must_reach_an_unsent_write`, expected to fail.
