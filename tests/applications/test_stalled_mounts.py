@@ -148,3 +148,19 @@ def test_killed_program_evicts_nobody(start_cluster, statement: str) -> None:
             time.sleep(10)
         execute_successfully(writer, "os.fsync(descriptor)")
     assert (other_path / "file").read_bytes() == b"data"
+
+
+def test_read_only_mapping_evicts_nobody(start_cluster) -> None:
+    cluster = start_cluster(lease="4s", eviction_timeout="120s")
+    mount, other_path = cluster.mount(), cluster.mount().path
+    with (start_interpreter("file", cwd=mount.path) as writer,
+          start_interpreter("file", cwd=other_path) as other_writer):
+        execute_successfully(writer, "pass")
+        execute_successfully(other_writer, "os.write(descriptor, b'saved'); os.fsync(descriptor)")
+        execute_successfully(writer, "os.pwrite(descriptor, b'S', 0)")
+        with pause_process(mount.process.pid):
+            execute_successfully(
+                other_writer, "import mmap; reader = os.open('file', os.O_RDONLY)",
+                "assert mmap.mmap(reader, 0, prot=mmap.PROT_READ)[1:] == b'aved'")
+            time.sleep(5)
+        execute_successfully(writer, "os.fsync(descriptor)")

@@ -148,7 +148,8 @@ bool LastPageRead::pin_size(uint64_t byte_count) {
   if (!handle->allows_stores) handle = select_pin_holder(request_, handle_.file_id, *handle_.inode);
   if (!handle) return false;
   pin_ = request_.run_task(pin_file_size(request_.get_file_system(), std::move(handle),
-                                         &handle_.inode->last_page.read_count));
+                                         &handle_.inode->last_page.read_count,
+                                         /*is_optional=*/!handle_.allows_stores));
   return pin_ && pin_ != previous_pin_;
 }
 
