@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import os
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -164,3 +165,14 @@ def test_read_only_mapping_evicts_nobody(start_cluster) -> None:
                 "assert mmap.mmap(reader, 0, prot=mmap.PROT_READ)[1:] == b'aved'")
             time.sleep(5)
         execute_successfully(writer, "os.fsync(descriptor)")
+
+
+def test_setting_a_modification_time_evicts_nobody(start_cluster) -> None:
+    cluster = start_cluster(lease="3s", eviction_timeout="120s")
+    mount, other_path = cluster.mount(), cluster.mount().path
+    with start_interpreter("file", cwd=mount.path) as writer:
+        execute_successfully(writer, "os.write(descriptor, b'data')")
+        with pause_process(mount.process.pid):
+            os.utime(other_path / "file", (1000, 1000))
+        execute_successfully(writer, "os.fsync(descriptor)")
+    assert (other_path / "file").read_bytes() == b"data"

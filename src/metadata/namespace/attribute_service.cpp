@@ -177,7 +177,8 @@ Task<Result<FileId>> AttributeService::apply_attributes(const Caller& caller,
       Recalls& recalls = conflict_queue_.get_recalls();
       auto flushes = start_foreign_flushes(term_.state, recalls, *file, caller);
       if (!flushes.empty()) {
-        co_await recalls.wait_until_finished(std::move(flushes), sessions_.make_requester(caller));
+        // The time is worth no writes: it is set after one lease, even without those commits.
+        co_await recalls.wait_until_finished(std::move(flushes), Requester());
         continue;
       }
     }
