@@ -14,6 +14,7 @@ constexpr Duration kMarkerTimeout = 10s;
 
 }  // namespace
 
+// The session ends before this object, so the callback shares only the state of the barrier.
 LateCalls::LateCalls(client::OriginClock& clock, const InodeBarrier& barrier) : clock_(clock) {
   clock.set_lapse_callback([barrier] { barrier.start_queue_marker(); });
 }

@@ -28,7 +28,6 @@ class LateCalls {
   LateCalls(client::OriginClock& clock, const InodeBarrier& barrier);
   LateCalls(const LateCalls&) = delete;
   LateCalls& operator=(const LateCalls&) = delete;
-  ~LateCalls() { clock_.set_lapse_callback({}); }
 
   // For the first request of a call. It may have waited in the kernel while the daemon was paused.
   CallOrigin find_origin(const ActiveRequest& request);
