@@ -145,6 +145,7 @@ Task<Status> execute_plan(Layout& layout, Semaphore& window, ReadPlan& plan) {
   size_t waiting_count = 0;
   TaskGroup group(layout.get_runtime());
   for (auto read = plan.get_reads().begin(); read != plan.get_reads().end();) {
+    // NOLINTNEXTLINE(bugprone-infinite-loop): the tasks of `group` lower the count.
     while (waiting_count > 0) co_await group.wait_for_task(kNoTimeout);
     auto byte_permit = co_await window.acquire(read->byte_count);
     auto call_permit = co_await layout.get_pool().get_read_permits().acquire();

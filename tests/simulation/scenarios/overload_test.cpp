@@ -211,6 +211,7 @@ class OverloadTest : public ScarcityTest {
   }
   void write_checkpoint() {
     std::vector<Task<Status>> tasks;
+    tasks.reserve(kRankCount);
     for (uint64_t rank = 0; rank < kRankCount; ++rank) tasks.push_back(write_rank(rank));
     ASSERT_THAT(
         simulator.run_task(wait_for_all(cluster.get_operator_node(), std::move(tasks)), 600s),
