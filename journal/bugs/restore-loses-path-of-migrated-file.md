@@ -11,3 +11,8 @@ An old form without replicas is dropped. At first both forms had the path, so a 
 **Cost.** One stripe record for each migration.
 
 **Tests.** `test_restore_of_an_earlier_backup_keeps_the_path_of_a_migrated_file`, which replaces the expected failure of that name.
+
+## A defect of this fix
+
+Another independent tester, a model, recovered both forms of a file and restored a later backup. The unchanged old form went to lost+found, and the other file got its path, because replicas keep naming the migrated file.
+That name now counts only for a copy that the backup does not have as a file of its own. Test: `test_later_restore_leaves_the_recovered_old_form_of_a_migrated_file_alone`.

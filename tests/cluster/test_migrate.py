@@ -7,9 +7,9 @@ import signal
 
 import pytest
 
-from cluster.restores import (finish_restore, get_file_id, list_stripe_servers, recover_file,
-                              restore_backup, restore_cluster, take_backup, wait_until_fsck_passes,
-                              wait_until_records_are_applied)
+from cluster.restores import (finish_restore, get_file_id, list_lost_files, list_stripe_servers,
+                              recover_file, restore_backup, restore_cluster, take_backup,
+                              wait_until_fsck_passes, wait_until_records_are_applied)
 from cluster.workloads import MIB, assert_same_bytes, generate_bytes
 from support.processes import stop_process, wait_until
 
@@ -163,6 +163,34 @@ def test_restore_keeps_later_writes_under_the_storage_id_from_before_a_migration
     output_path = cluster.directory / "exported"
     cluster.run_command("lost-found", "export", log_path, "--output", output_path)
     assert output_path.read_bytes() == b"second"
+
+
+def test_later_restore_leaves_the_recovered_old_form_of_a_migrated_file_alone(start_cluster):
+    cluster = start_cluster(metadata_servers=1, data_servers=3)
+    client = cluster.start_client()
+    cluster.run_command("put", "-", "/file", "--stripe-count=1", input="first")
+    wait_until_records_are_applied(cluster)
+    backup_path = take_backup(cluster, "earlier.backup")
+    cluster.stop_node(list_stripe_servers(cluster, "/file")[0][0])  # It keeps the old form.
+    cluster.run_command("migrate", "/file", "--stripe-count=4", "--stripe-unit=64K")
+
+    def overwrite_and_restore(path, size):
+        with client.open_file(path, "w") as file:
+            file.write(0, generate_bytes(size))
+        client.disconnect()
+        wait_until_records_are_applied(cluster)
+        restore_cluster(cluster, backup_path)
+
+    overwrite_and_restore("/file", MIB)
+    old_id, new_id = sorted(list_lost_files(cluster))
+    recover_file(cluster, old_id, "/old")
+    recover_file(cluster, new_id, "/new")
+    wait_until_fsck_passes(cluster)
+    backup_path = take_backup(cluster, "later.backup")
+    client = cluster.start_client("second")
+    overwrite_and_restore("/new", 7)
+    assert [file["path"] for file in list_lost_files(cluster).values()] == ["/new"]
+    assert cluster.run_command("get", "/old", "-").stdout == "first"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="user 0 owns the copy")

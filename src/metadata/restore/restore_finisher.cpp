@@ -151,7 +151,11 @@ void RestoreFinisher::decide_file(FileId storage_id, std::span<const ReportedRep
     lost_file_ids_.insert(file_id);
     if (replicas.empty() && decision.cause == pb::LostFile::INCOMPLETE)
       empty_file_ids_.insert(file_id);
-    record_migration(file_id, replicas, decision.record);
+    // A copy that the backup has as a file of its own replaces no other.
+    if (decision.cause == pb::LostFile::UNKNOWN ||
+        file_id >= term_.state.settings.pending_restore().first_lost_id()) {
+      record_migration(file_id, replicas, decision.record);
+    }
   }
   if (!decision.cause) {
     progress_.set_restored_file_count(progress_.restored_file_count() + 1);
