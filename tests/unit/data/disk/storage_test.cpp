@@ -79,6 +79,10 @@ class RealStorageTest : public testing::Test {
 };
 
 TEST_F(RealStorageTest, OpenWaitsForADescriptorAndIsNoDiskError) {
+#if __has_feature(undefined_behavior_sanitizer)
+  GTEST_SKIP()
+      << "the sanitizer needs a pipe to check a vptr, and reports each one as invalid without it";
+#endif
   EXPECT_EQ(get_error_code(runtime_.run_task(open_without_descriptors())), std::nullopt);
 }
 
