@@ -209,13 +209,16 @@ Open, worst first; for a bug that is partly fixed, the line names what remains:
 - [Many stalled batches stop a mount's writes, and suspended readers delay their job](bugs/waiting-calls-hold-client-limits.md)
 - [A library buffer that maps the same file can deadlock before Linux 6.11 or above 256 MiB](bugs/mapped-buffer-deadlock.md)
 - [A mount's commit waits if its target's bytes are free but granted](bugs/commit-waits-for-small-target.md)
+- [A per-user key's descriptor gives `EACCES` after an eviction](bugs/user-key-descriptor-after-eviction.md)
 - [A truncate directly after a writer's power loss does not end its loss](bugs/truncate-before-missed-renewal.md)
 - [A whole file stays marked after a rollback or a mapped rewrite, or with padding](bugs/requeued-job-needs-operator.md)
 - [`status` hides a server that only its peers cannot reach](bugs/unreachable-copy-source.md)
 - [A replaced data server takes the name while its replacement is down](bugs/replaced-server-takes-name.md)
 - [A brief slowdown or a network outage moves the replicas of healthy servers](bugs/early-slowdown-moves-replicas.md)
+- [A recalled batch can wait for the replication permits of another file](bugs/recall-waits-for-other-files.md)
 - [`EMFILE` for over 10 s fails a replica](bugs/disk-faults-misjudged.md)
 - [Commits and repairs bypass the admission check of the metadata](bugs/unadmitted-metadata-growth.md)
+- [A paused client loses its writes after 1,024 failovers](bugs/bounded-lease-state.md)
 - [A killed server with a hung disk keeps its ports](bugs/hung-disk-blocks-restart.md)
 - [A drain that does not fit several failure domains copies a part](bugs/drain-ignores-failure-domains.md)
 - [`df` shows less than fits](bugs/df-has-no-margin.md)

@@ -7,3 +7,5 @@
 **Fix.** The list ends at 24 MiB; a client has always fetched the layouts that a list omits, at one request for each and each renewal. Clocks beyond 32 are dropped only `eviction_timeout` after the last client has connected. A crash loop of 1,024 terms still forgets them.
 
 **Tests.** `LayoutsBeyondTheSizeOfARenewalStayUsable` and `WriterKeepsItsStampsThroughManyFailovers`.
+
+**Still open**, by reading: that crash loop, and the CONNECT request, which is not paged.

@@ -7,3 +7,5 @@
 - **Cost.** A sync that takes 2 s now counts as a stall even while reads complete.
 - **What remains.** After those 10 s, the replica is reported as failed.
 - **Tests.** `StorageTest`, `RealStorageTest`.
+
+Expected to fail, for what is still open: `test_lack_of_descriptors_fails_no_replica`.

@@ -8,3 +8,5 @@ The mount repeated its waiting calls under a new lease, and a descriptor without
 Tests: `RandomLateCallScenario`, `LateCallScenario`, `test_late_calls.py`.
 
 Still open: a silent client that was not evicted makes its blocked write, and a call that waits for a directory's lock in the kernel throughout the partition counts as new. See [what remains](../late-calls.md#what-remains).
+
+Expected to fail, for what is still open: `test_unlink_behind_a_directory_lock_spares_the_requeued_job`. The call must get the lock after the mount has renewed its lease, so the test queues 50 other calls before it.

@@ -10,3 +10,5 @@ Failing every program whose lease has ended needs no field, but kills those whos
 **Cost.** One stored number for each file. A program is not told of a write that a restore recovers from after its backup.
 
 **Tests.** `test_program_that_lost_its_lease_detects_a_write_with_the_old_time`, `test_program_survives_touch_and_chmod`.
+
+Expected to fail, for what is still open: `test_program_detects_a_write_that_a_restore_recovers`.

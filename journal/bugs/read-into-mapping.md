@@ -8,3 +8,5 @@ While any file of the mount may have stores, each read now asks for the mappings
 until they match. The reply then copies the same bytes. It needs Linux 6.11 and the right to trace the caller, and does not cover io_uring, native aio, or an `O_DIRECT` read from another file system.
 
 Test: `test_read_into_a_mapping_is_saved_beside_opens`.
+
+Expected to fail, for what is still open: `test_untraced_read_into_a_mapping_is_saved_beside_opens`.

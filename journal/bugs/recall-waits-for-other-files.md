@@ -7,3 +7,5 @@
 **Fix.** Urgency covers one layout, within its job. A recalled append may exceed the buffer by eight batches.
 
 **Tests.** `RecallExpeditesNoReservationOfAnotherLayout`, `UrgentReservationsDoNotOvertakeAnotherJob` and `RecalledAppendDoesNotWaitForAnotherFile`.
+
+**Still open**, by reading. A recalled batch can wait for one of the 4,096 replication permits while another file holds them.

@@ -12,3 +12,5 @@ All threads of other PID namespaces have the id 0, so their lookups are kept by 
 Test: `test_rename_winners.py`.
 
 The first version refused such a thread's lookup twice, also when the kernel had not cached the name. A tester, a model, found that `stat` then gave `ESTALE` after a failed `mkdir` and a rename. The directory's GETATTR now ends the refusal.
+
+Expected to fail, for what is still open: `test_one_rename_has_one_winner_beside_unidentified_stat_calls`.

@@ -10,3 +10,5 @@ The alternative, that the watchdog kills the holders, would end login shells, an
 **Cost.** A local `open` for the first exclusive lock of a file, and an `unlink` for the last unlock. A mount at another path, or of a user without `/run/user/UID`, knows no earlier holders.
 
 **Test.** `test_next_daemon_refuses_the_holders_of_lost_locks`.
+
+Expected to fail, for what is still open: `test_mount_at_another_path_refuses_the_holder_of_a_lost_lock`.

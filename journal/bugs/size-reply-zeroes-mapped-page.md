@@ -13,3 +13,5 @@ It also took a thread for finished after a second, or whenever it slept interrup
 See [size-changes-under-the-pin](../size-changes-under-the-pin.md). An unknown size counts as every size that the kernel may have, and a reply is pending until its end is proved.
 
 Tests: `test_mapped_header.py`, `test_stores_beside_stat_calls_are_saved_or_reported`, which now needs 9 saved files of 12, `test_stores_beside_every_call_with_a_size_are_saved`, `UnknownSizeLeavesEveryLaterPageUnprotected`.
+
+Still open: the first page read can give `EIO`; see [what remains](../size-changes-under-the-pin.md#what-remains). `test_stores_beside_stat_calls_are_saved_or_reported` then ends as an expected failure.

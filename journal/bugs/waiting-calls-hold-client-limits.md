@@ -8,3 +8,5 @@
   On a data server, two suspended jobs held the whole read budget for 10 s. A job now holds at most four times what remains free. Closing their connections sooner was rejected: congestion looks the same.
 - **What remains.** Stalled batches beyond twice `write_buffer` stop all writes. Suspended readers delay their own job, or that of all programs without a job id, for 10 s. Beyond 8,192 waiting closes, a RELEASE keeps its slot.
 - **Tests.** `WaitingCallsScenario`, `ReadBudgetTest.SuspendedJobsLeaveRoomForAnother`, `test_waiting_closes_do_not_delay_the_unlock_of_another_file`.
+
+Expected to fail, for what is still open: `test_stalled_writes_to_many_files_delay_no_other_file`.

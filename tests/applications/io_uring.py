@@ -1,4 +1,4 @@
-"""Writes through io_uring, whose flags a mount cannot see."""
+"""Reads and writes through io_uring, whose flags a mount cannot see."""
 
 import ctypes
 import mmap
@@ -6,7 +6,7 @@ import os
 import struct
 
 SETUP, ENTER = 425, 426  # The same on all architectures.
-WRITE_OPCODE, ENTER_GET_EVENTS = 23, 1
+READ_OPCODE, WRITE_OPCODE, ENTER_GET_EVENTS = 22, 23, 1
 SUBMISSION_ENTRIES_OFFSET = 0x10000000
 # In struct io_uring_params, of the fields sq_off.tail and cq_off.cqes.
 SUBMISSION_TAIL_FIELD, COMPLETION_ENTRIES_FIELD = 44, 100
@@ -23,14 +23,25 @@ def is_available():
 
 def write_through_ring(descriptor, data, offset, flags=0):
     """Like os.pwritev() with one buffer, on a new ring. Does not repeat the call after EINTR."""
-    parameters, buffer = ctypes.create_string_buffer(120), ctypes.create_string_buffer(data)
+    buffer = ctypes.create_string_buffer(data, len(data))
+    return _submit_transfer(WRITE_OPCODE, descriptor, buffer, offset, flags)
+
+
+def read_through_ring(descriptor, buffer, offset):
+    """Like os.preadv() with one buffer, on a new ring."""
+    array = (ctypes.c_char * len(buffer)).from_buffer(buffer)
+    return _submit_transfer(READ_OPCODE, descriptor, array, offset, 0)
+
+
+def _submit_transfer(opcode, descriptor, buffer, offset, flags):
+    parameters = ctypes.create_string_buffer(120)
     ring = libc.syscall(SETUP, 1, parameters)
     assert ring >= 0, os.strerror(ctypes.get_errno())
     try:
         with (mmap.mmap(ring, mmap.PAGESIZE) as rings,
               mmap.mmap(ring, 64, offset=SUBMISSION_ENTRIES_OFFSET) as entries):
-            struct.pack_into("BBHiQQII", entries, 0, WRITE_OPCODE, 0, 0, descriptor, offset,
-                             ctypes.addressof(buffer), len(data), flags)
+            struct.pack_into("BBHiQQII", entries, 0, opcode, 0, 0, descriptor, offset,
+                             ctypes.addressof(buffer), len(buffer), flags)
             [tail_offset] = struct.unpack_from("I", parameters, SUBMISSION_TAIL_FIELD)
             struct.pack_into("I", rings, tail_offset, 1)
             assert libc.syscall(ENTER, ring, 1, 1, ENTER_GET_EVENTS, None, None) == 1

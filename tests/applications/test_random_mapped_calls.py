@@ -228,6 +228,8 @@ def test_stores_beside_stat_calls_are_saved_or_reported(directories: list[Path],
             if error.errno != errno.EIO or isinstance(error.__context__, AssertionError):
                 raise
     assert saved_count >= 9
+    if saved_count < 12:
+        pytest.xfail(f"{12 - saved_count} of 12 files gave EIO without a fault; it is a race")
 
 
 def report_or_apply_size(path: Path, generator: random.Random) -> None:
