@@ -35,6 +35,8 @@ class EarlyEvictionScenario : public Scenario {
         {.location = client::make_location(kPath), .settings = "mirrors=3"}));
     co_return Status();
   }
+
+  int max_listed_count = 0;  // Its observer also runs during the teardown.
 };
 
 TEST_F(EarlyEvictionScenario, KilledRequesterEvictsNobody) {
@@ -152,7 +154,6 @@ TEST_F(EarlyEvictionScenario, WriterKeepsItsStampsThroughManyFailovers) {
 
 TEST_F(EarlyEvictionScenario, LayoutsBeyondTheSizeOfARenewalStayUsable) {
   simulator.set_size_limit("listed_layout_bytes", 1);
-  int max_listed_count = 0;
   cluster.get_monitor().observe_replies<pb::Renew>([&](auto&, auto&&, const auto& reply, auto&) {
     max_listed_count = std::max(max_listed_count, reply.lease().layouts_size());
   });

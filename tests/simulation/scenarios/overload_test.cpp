@@ -93,6 +93,7 @@ class ScarcityTest : public testing::Test {
   Cluster cluster;
   ClientMachine* paused_machine = nullptr;
   uint64_t space_request_count = 0;
+  uint64_t renewal_count = 0;
 };
 
 TEST_F(ScarcityTest, LateClientDoesNotFillAnEmptyCluster) {
@@ -296,7 +297,6 @@ TEST_F(OverloadTest, RenewalsOvertakeABacklog) {
   start_cluster(20 * kGiB);
   const FilePointer file = open_file(connect_client(), "/file");
   ASSERT_THAT(simulator.run_task(write_bytes(file, 0, 100)), is_ok());
-  uint64_t renewal_count = 0;
   cluster.get_monitor().observe_replies<pb::Renew>([&](const auto&...) { ++renewal_count; });
   start_backlog(2 * kLease);
   simulator.run_for(6 * kLease);
