@@ -39,3 +39,10 @@ An evicted rank that had lost nothing can no longer continue in a file that othe
 - A call whose path was resolved before the partition, and that waits for a directory's lock in the kernel throughout it, counts as new.
 - A write that is refused for this reason marks the file, unless that has been rewritten and renamed, because `ompio` ignores the error. Dating the refusal to the eviction was wrong:
   the evicting truncate may be that of another rank of the same job.
+
+## Commits after a refusal
+
+At first `fsync` and `close` succeeded after a refused write. A recorded history with concurrent faults reported that under its rule `failed-handle`, and a program that checks only `close` would have missed the refusal.
+They now fail, as after lost writes, and so do appends.
+
+Open: a tester's job was paused for two leases without an eviction, and its blocked `ftruncate`, `posix_fallocate` and `fchmod` failed because another rank had written the file. A resize that only grows the file could be exempt.

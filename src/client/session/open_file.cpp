@@ -205,6 +205,7 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
 
   Task<Result<uint64_t>> append(std::string_view bytes, AppendOptions options) override {
     CO_RETURN_IF_ERROR(check_access(pb::IOMODE_WRITE));
+    if (has_refused_change_) co_return tl::unexpected(check_changes().error());
     ActivityRecorder::Timer timer = start_timer(pb::CALL_WRITE);
     auto offset = co_await run_on_handle<Result<uint64_t>>(
         [&](Handle& handle, Cursor& cursor) { return handle.append(cursor, bytes, options); });
@@ -255,8 +256,9 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
   Task<Status> sync() override {
     const ActivityRecorder::Timer timer =
         start_timer(get_uncommitted_end() > 0 ? pb::CALL_COMMIT : pb::CALL_METADATA);
-    co_return co_await run_on_handle<Status>(
-        [](Handle& handle, Cursor& cursor) { return handle.sync(cursor); });
+    CO_RETURN_IF_ERROR(co_await run_on_handle<Status>(
+        [](Handle& handle, Cursor& cursor) { return handle.sync(cursor); }));
+    co_return check_changes();
   }
 
   Task<Status> flush(CommitTiming timing) override {
@@ -274,7 +276,7 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
       session_.expect_other_closes(*cursor_->handle);
     }
     CO_RETURN_IF_ERROR(co_await commit_writes(cursor_, timing));
-    co_return check_locks();
+    co_return check_changes();
   }
 
   void record_mapping() override { file_->is_mapped = true; }
@@ -354,7 +356,7 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
     shared_->remove_descriptor(*this);
     cursor->handle->get_size_pinner().abandon_pin(pin_.get());
     if (!status) file_->seen_write_loss_count = file_->write_loss_count;
-    co_return status ? check_locks() : status;
+    co_return status ? check_changes() : status;
   }
 
   Task<Status> close_unfinished() override {
@@ -451,11 +453,18 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
  private:
   static Task<Status> do_nothing() { co_return Status(); }
 
-  Task<Status> refuse_outdated_change() const {
-    co_return make_error(ErrorCode::kDataLost,
-                         "another client has changed file {} since the eviction of this "
-                         "descriptor; open the file again",
-                         get_file_id());
+  Task<Status> refuse_outdated_change() {
+    has_refused_change_ = true;
+    co_return check_changes();
+  }
+
+  // As after lost writes, the commits of the descriptor fail from its first refused change on.
+  [[nodiscard]] Status check_changes() const {
+    if (!has_refused_change_) return check_locks();
+    return make_error(ErrorCode::kDataLost,
+                      "another client has changed file {} since the eviction of this "
+                      "descriptor; open the file again",
+                      get_file_id());
   }
 
   // The refusal of an outdated descriptor's write belongs to its earlier layout, whose reports a
@@ -630,6 +639,7 @@ class OpenFile final : public File, private SharedHandle::Descriptor {
   uint64_t lock_loss_count_;            // Of file_, at open.
   uint64_t write_loss_count_;           // Of file_, at the last take_write_loss().
   bool is_closed_ = false;
+  bool has_refused_change_ = false;
   std::unique_ptr<StagingLanes> staging_lanes_ =
       request_.write() ? std::make_unique<StagingLanes>(session_.get_runtime()) : nullptr;
   DescriptorReads reads_;

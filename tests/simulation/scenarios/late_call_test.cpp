@@ -186,11 +186,13 @@ TEST_F(LateCallScenario, EvictedDescriptorOnlyReadsAndAppendsAfterAnotherClients
   const auto file = evict_writer("/state");
   save_file("/state", kNewText, /*truncates=*/true);
   set_old_job_blocked(false);
+  EXPECT_THAT(run_task(file->append("+")), is_ok());
+  EXPECT_THAT(run_task(file->sync()), is_ok());
   EXPECT_THAT(write_text(*file, "late"), fails_with(ErrorCode::kDataLost));
   EXPECT_THAT(run_task(file->truncate(1, /*grow_only=*/false)), fails_with(ErrorCode::kDataLost));
-  EXPECT_EQ(read_text(*file), kNewText);
-  EXPECT_THAT(run_task(file->append("+")), is_ok());
-  EXPECT_THAT(run_task(file->close()), is_ok());
+  EXPECT_EQ(read_text(*file), std::string(kNewText) + "+");
+  EXPECT_THAT(run_task(file->sync()), fails_with(ErrorCode::kDataLost));
+  EXPECT_THAT(run_task(file->close()), fails_with(ErrorCode::kDataLost));
   simulator.run_for(1s);
   EXPECT_EQ(read_text("/state"), std::string(kNewText) + "+");
   // The truncate may have been that of another rank, whose file lacks the refused write.
