@@ -49,3 +49,20 @@ The changes were not timed one by one. No difference exceeds the noise, so the 3
 | Grid | 243, 259, 246 | 272, 282, 250 |
 | 4 mounts behind 200 us: grid, MiB/s | 489, 485, 471 | 472, 482, 484 |
 | Reads of small files per second | 2,244, 2,418, 2,214 | 2,345, 2,342, 2,184 |
+
+## The fixes after release 0.3
+
+Commits 3661baf9 and 5072f674 ran alternately on an idle virtual machine with 32 cores, on tmpfs and loopback. All checkpoints were verified.
+
+| Stall, s | 3661baf9 | 5072f674 |
+| --- | --- | --- |
+| 4,000 clients and 200 servers, segmented, 8 GiB | 2.83, 2.83, 2.84, 2.57 | 2.70, 2.87, 2.68, 2.71 |
+| The same, strided, 4 GiB | 3.19, 3.13, 2.97, 2.87 | 3.12, 3.19, 3.08, 2.95 |
+| The same, four records of 4 KiB each | 0.78, 0.91, 0.76, 0.69 | 0.94, 0.90, 0.72, 0.76 |
+| 16 ranks on one mount, grid, 1 GiB | 1.41, 1.48, 1.40, 1.37 | 1.46, 1.40, 1.40, 1.33 |
+| The same with `leasefs run` | 0.456, 0.441, 0.410, 0.435 | 0.476, 0.494, 0.452, 0.467 |
+
+The stall of 4,000 clients is unchanged within the noise. `leasefs run` is 8% slower, and 4,000 clients create 7,600 files per second, from 8,100. Neither cost was traced to a fix.
+An earlier comparison, at eb45b2ec, had a median of 4.97 s against 3.78 for the strided checkpoint, but its host withheld up to 458 CPU-s per run, and the ranges overlapped.
+
+Not measured: separate machines, and checkpoints with faults.
