@@ -173,8 +173,8 @@ Status invalidate_pages_for_lock(const Request& request, const FuseHandle& handl
     }
   } else if (has_file_with_stores()) {
     handles = file_system.open_files.list_all_handles();
-    std::erase_if(handles, [](const auto& other) { return !other->inode->may_have_stores(); });
   }
+  std::erase_if(handles, [](const auto& other) { return !other->inode->may_have_stores(); });
   std::set<FileId> file_ids{handle.file_id};
   for (const auto& other : handles) {
     if (file_ids.insert(other->file_id).second) RETURN_IF_ERROR(invalidate_pages(request, *other));

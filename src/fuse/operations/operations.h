@@ -51,7 +51,7 @@ Result<uint64_t> read_pages(const Request& request, FuseHandle& handle, uint64_t
 // Commits the stores into the file's cached pages, and makes their next access read the file again.
 // Fails only if the mount stops meanwhile.
 Status invalidate_pages(const Request& request, const FuseHandle& handle);
-// The same for the file of `handle` and for each one of which the caller has a shared mapping,
+// The same for the file of `handle` and for each one into whose mapping the caller may store,
 // because a lock on one file may guard any other.
 Status invalidate_pages_for_lock(const Request& request, const FuseHandle& handle);
 // The same for the page that holds `offset`. Blocks until the kernel has dropped it.
