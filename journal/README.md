@@ -241,6 +241,7 @@ Fixed; an entry names any part that remains:
 
 - [A client lost its writes with too many layouts, or after 33 failovers](bugs/bounded-lease-state.md)
 - [Calls waited for up to two minutes for servers that had rebooted](bugs/calls-wait-for-rebooted-server.md)
+- [`cluster start` succeeded for a data server that was then refused](bugs/cluster-start-precedes-registration.md)
 - [Busy clients starved a distant reader and a distant rename](bugs/distant-client-starves.md)
 - [A write got ENOSPC while its file was leaving two full disks](bugs/enospc-while-leaving-full-disks.md)
 - [Leases and layouts ended although no request waited for them](bugs/eviction-without-a-waiting-request.md)
