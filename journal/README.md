@@ -241,7 +241,6 @@ Fixed; an entry names any part that remains:
 
 - [A client lost its writes with too many layouts, or after 33 failovers](bugs/bounded-lease-state.md)
 - [Calls waited for up to two minutes for servers that had rebooted](bugs/calls-wait-for-rebooted-server.md)
-- [`cluster start` succeeded for a data server that was then refused](bugs/cluster-start-precedes-registration.md)
 - [Busy clients starved a distant reader and a distant rename](bugs/distant-client-starves.md)
 - [A write got ENOSPC while its file was leaving two full disks](bugs/enospc-while-leaving-full-disks.md)
 - [Leases and layouts ended although no request waited for them](bugs/eviction-without-a-waiting-request.md)
@@ -269,6 +268,7 @@ Fixed; an entry names any part that remains:
 - [After a failover, one late client filled an empty cluster or quota](bugs/presumed-grants-fill-cluster.md)
 - [A recall behind a migration revoked a healthy writer](bugs/recall-behind-migration.md)
 - [A recall waited for other files, and stopped other jobs](bugs/recall-waits-for-other-files.md)
+- [`cluster start` succeeded for a data server whose disk was not mounted](bugs/unmounted-disk-refused-late.md)
 - [A mount with a per-user key lost every store into a mapping](bugs/user-key-loses-mapped-stores.md)
 - [Calls that waited for one server stopped the whole mount](bugs/waiting-calls-hold-client-limits.md)
 - [All locks above 4 EiB were one lock](bugs/locks-beyond-the-largest-file.md)

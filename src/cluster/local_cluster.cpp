@@ -101,11 +101,7 @@ class StatusClient {
     for (const Node& node : select_nodes(nodes, NodeKind::kDataServer)) {
       auto server =
           std::ranges::find(reply->data_servers(), node.get_name(), &pb::DataServerStatus::name);
-      // A new term shows a server as up for a moment before it has registered with its version.
-      if (server != reply->data_servers().end() && server->state() != "down" &&
-          (reply->is_restoring() || !server->version().empty())) {
-        continue;
-      }
+      if (server != reply->data_servers().end() && server->state() != "down") continue;
       return make_error(ErrorCode::kNotReady, "{} is not up; {}", node.get_name(),
                         node.describe_log());
     }

@@ -1,6 +1,7 @@
 #include "metadata/servers/control_service.h"
 
 #include "metadata/servers/liveness_probes.h"
+#include "metadata/servers/registration.h"
 
 namespace leasefs::metadata {
 namespace {
@@ -70,6 +71,10 @@ Task<Status> ControlService::check_server_name(const pb::Register::Request& requ
       // failover. It may be the one that the owner has replaced.
       if (is_restart(stored, request) || server.health != Health::kConnecting)
         co_return check_new_owner(request);
+      // The directory below an unmounted disk looks like another machine, and no wait helps it.
+      if (stored::Server updated = stored; request.address() == stored.address()) {
+        CO_RETURN_IF_ERROR(update_directories(request, updated));
+      }
       co_return make_error(ErrorCode::kRetryLater, "the data server {} at {} may still reconnect",
                            request.name(), stored.address());
     }
